@@ -1,0 +1,35 @@
+package io.listguard.common;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The only source of time, threads and randomness for protocol code, so that the same code runs on
+ * a thread pool and in a seeded single-threaded simulation. Tasks may run concurrently and may read
+ * the local disk, but never wait for a future or for the network.
+ */
+public interface Scheduler extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Returns a monotonic time with an arbitrary origin. */
+  long nanoTime();
+
+  /** Returns the wall clock, which may jump. No guarantee may depend on it. */
+  long currentTimeMillis();
+
+  /** Returns a generator for immediate use by the calling thread. */
+  RandomGenerator getRandom();
+
+  Timer schedule(Duration delay, Runnable task);
+
+  default CompletableFuture<Void> sleep(Duration delay) {
+    var elapsed = new CompletableFuture<Void>();
+    schedule(delay, () -> elapsed.complete(null));
+    return elapsed;
+  }
+}
