@@ -1,0 +1,15 @@
+package io.listguard.objectstore;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a listing. A page may be short or empty and still have a successor.
+ *
+ * @param commonPrefixes full prefixes, each ending with the delimiter
+ * @param nextContinuationToken null only on the last page
+ */
+public record ListPage(
+    List<ObjectSummary> objects,
+    List<String> commonPrefixes,
+    @Nullable String nextContinuationToken) {}

@@ -1,0 +1,4 @@
+package io.listguard.objectstore;
+
+/** Identifies an unfinished multipart upload. */
+public record MultipartUpload(String key, String uploadId) {}
