@@ -1,0 +1,116 @@
+package io.listguard.common;
+
+import static java.util.Comparator.comparingInt;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The immutable setting values of one process. {@link #get} parses, so call it at start-up. */
+public final class Settings {
+  /** Has the default of every setting. */
+  public static final Settings DEFAULTS = of("settings", Map.of());
+
+  private final String source;
+  private final ImmutableSortedMap<String, String> values;
+
+  private Settings(String source, Map<String, String> values) {
+    this.source = source;
+    this.values = ImmutableSortedMap.copyOf(values);
+  }
+
+  /** Wraps {@code values} unvalidated. Error messages name {@code source} as their origin. */
+  public static Settings of(String source, Map<String, String> values) {
+    return new Settings(source, values);
+  }
+
+  /** Reads a UTF-8 {@code .properties} file and validates it against {@code declarations}. */
+  public static Settings load(Path file, Collection<? extends Setting<?>> declarations)
+      throws IOException {
+    var properties = new Properties();
+    properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    var settings = new Settings(file.toString(), Maps.fromProperties(properties));
+    settings.validate(declarations);
+    return settings;
+  }
+
+  /** Throws a {@link SettingsException} for an unknown key or a missing or malformed value. */
+  public void validate(Collection<? extends Setting<?>> declarations) {
+    var knownKeys = declarations.stream().map(Setting::key).toList();
+    for (String key : values.keySet()) {
+      if (!knownKeys.contains(key)) {
+        String suggestion =
+            knownKeys.stream()
+                .max(comparingInt(known -> measureSimilarity(known, key)))
+                .map(known -> "; the closest is " + known)
+                .orElse("");
+        throw new SettingsException(source, key, "unknown setting" + suggestion);
+      }
+    }
+    declarations.forEach(this::get);
+  }
+
+  private static int measureSimilarity(String first, String second) {
+    return Strings.commonPrefix(first, second).length()
+        + Strings.commonSuffix(first, second).length();
+  }
+
+  public <T> T get(Setting<T> setting) {
+    String text = values.getOrDefault(setting.key(), setting.defaultText());
+    if (text == null) {
+      throw createError(setting, "missing; expected " + setting.type().expectedForm());
+    }
+    try {
+      return setting.type().parse(text);
+    } catch (IllegalArgumentException e) {
+      throw createError(setting, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the exception for a value that is well formed but unusable. */
+  public SettingsException createError(Setting<?> setting, String problem) {
+    return new SettingsException(source, setting.key(), problem);
+  }
+
+  /** Returns a copy in which {@code setting} has the value {@code text}. */
+  public Settings with(Setting<?> setting, String text) {
+    return withAll(Map.of(setting.key(), text));
+  }
+
+  public Settings withAll(Map<String, String> overrides) {
+    var merged = new TreeMap<>(values);
+    merged.putAll(overrides);
+    return new Settings(source, merged);
+  }
+
+  /** Returns the contents of a file for {@link #load}, sorted by key. It may contain secrets. */
+  public String toPropertiesText() {
+    var properties = new Properties();
+    properties.putAll(values);
+    var writer = new StringWriter();
+    try {
+      properties.store(writer, null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return writer
+        .toString()
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        // Properties.store escapes every colon, which only keys need. URLs read better without.
+        .map(line -> line.replace("\\:", ":") + "\n")
+        .sorted()
+        .collect(Collectors.joining());
+  }
+}
