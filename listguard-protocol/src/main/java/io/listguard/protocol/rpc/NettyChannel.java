@@ -1,0 +1,334 @@
+package io.listguard.protocol.rpc;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Failure;
+import io.listguard.protocol.wire.Handshake;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link RpcChannel} whose state is confined to one event loop.
+ *
+ * <p>Invariant: a call belongs to one connection, and is written only after that connection's
+ * handshake has succeeded. So it was never sent if the handshake had not succeeded when it failed.
+ *
+ * <p>A server's silence is counted in ticks, not in elapsed time, so that a pause of this process
+ * is not mistaken for a failure of the server.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
+final class NettyChannel implements RpcChannel {
+  private static final long HANDSHAKE_TIMEOUT_TICKS =
+      RpcServer.HANDSHAKE_TIMEOUT.toMillis() / TimeoutTicker.TICK_MILLIS;
+
+  /** How long calls wait for a handshake with a server that has missed its heartbeat. */
+  private static final long UNRESPONSIVE_WAIT_TICKS = 2;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 2500;
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(96 << 20, 128 << 20);
+
+  private final EventLoop loop;
+  private final TimeoutTicker ticker;
+  private final HostAndPort address;
+  private final String token;
+  private final @Nullable SslContext tls;
+  private final long heartbeatTimeoutTicks;
+
+  private @Nullable Connection connection;
+  private boolean unresponsive;
+  private boolean closed;
+
+  private record Call<T extends MessageLite>(
+      RpcService service,
+      RpcMessage<?> request,
+      Parser<T> replyParser,
+      long deadlineNanos,
+      CompletableFuture<RpcMessage<T>> result) {
+
+    void complete(byte[] message, List<ByteBuffer> attachments) {
+      try {
+        result.complete(new RpcMessage<>(replyParser.parseFrom(message), attachments));
+      } catch (InvalidProtocolBufferException e) {
+        result.completeExceptionally(RpcException.unanswered("Malformed reply: " + e.getMessage()));
+      }
+    }
+  }
+
+  NettyChannel(
+      EventLoops eventLoops,
+      HostAndPort address,
+      String token,
+      @Nullable SslContext tls,
+      Duration heartbeatTimeout) {
+    this.loop = eventLoops.getGroup().next();
+    this.ticker = eventLoops.getTicker(loop);
+    this.address = address;
+    this.token = token;
+    this.tls = tls;
+    this.heartbeatTimeoutTicks =
+        Math.max(4, heartbeatTimeout.toMillis() / TimeoutTicker.TICK_MILLIS);
+  }
+
+  @Override
+  public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
+      RpcService service, RpcMessage<?> request, Parser<T> replyParser, Duration timeout) {
+    var result = new CompletableFuture<RpcMessage<T>>();
+    var call =
+        new Call<>(service, request, replyParser, System.nanoTime() + timeout.toNanos(), result);
+    try {
+      // Queued even on the loop itself, so that calls are sent in the order in which they were
+      // made.
+      loop.execute(() -> startCall(call));
+    } catch (RejectedExecutionException e) {
+      rejectCall(call, "the event loops are closed");
+    }
+    return result;
+  }
+
+  private void startCall(Call<?> call) {
+    if (closed) {
+      rejectCall(call, "the channel is closed");
+    } else if (connection != null) {
+      connection.addCall(call);
+    } else {
+      try {
+        var created = new Connection(EventLoops.createSocket());
+        connection = created;
+        created.addCall(call);
+        created.connect();
+      } catch (RuntimeException e) {
+        rejectCall(call, describeFailure(e));
+      }
+    }
+  }
+
+  private void rejectCall(Call<?> call, String reason) {
+    call.result.completeExceptionally(RpcException.neverSent(address + ": " + reason));
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+
+  @Override
+  public void close() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            closed = true;
+            if (connection != null) {
+              connection.abort("the channel is closed");
+            }
+          });
+    }
+  }
+
+  private final class Connection extends FrameReader {
+    private final Channel socket;
+    private final FrameWriter writer;
+    private final Map<Integer, Call<?>> calls = new LinkedHashMap<>();
+    private final Runnable tickTask = this::checkTimeouts;
+    private int lastCallId;
+    private boolean established;
+    private boolean tickScheduled;
+    private long silentTicks;
+
+    Connection(Channel socket) {
+      this.socket = socket;
+      this.writer = new FrameWriter(socket);
+    }
+
+    void connect() {
+      if (tls != null) {
+        socket
+            .pipeline()
+            .addLast(tls.newHandler(socket.alloc(), address.getHost(), address.getPort()));
+      }
+      new Bootstrap()
+          .group(loop)
+          .channelFactory((ChannelFactory<Channel>) () -> socket)
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+          .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
+          .option(
+              ChannelOption.RECVBUF_ALLOCATOR,
+              new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10))
+          .handler(this)
+          .connect(address.getHost(), address.getPort())
+          .addListener(
+              attempt -> {
+                if (attempt.isSuccess()) {
+                  sendHandshake();
+                } else {
+                  abort(describeFailure(attempt.cause()));
+                }
+              });
+    }
+
+    private void sendHandshake() {
+      var handshake =
+          Handshake.newBuilder().setWireVersion(FrameHeader.WIRE_VERSION).setToken(token).build();
+      writer.writeFrame(FrameHeader.HANDSHAKE, 0, RpcMessage.of(handshake));
+    }
+
+    void addCall(Call<?> call) {
+      if (isHandshakeOverdue()) {
+        rejectCall(call, "no reply to the handshake");
+      } else if (established && !socket.isWritable()) {
+        rejectCall(call, "the send buffer is full");
+      } else {
+        calls.put(++lastCallId, call);
+        if (established) {
+          sendCall(lastCallId, call);
+        }
+        scheduleTick();
+      }
+    }
+
+    private void sendCall(int callId, Call<?> call) {
+      try {
+        writer.writeFrame(call.service.frameType, callId, call.request);
+      } catch (RequestException e) {
+        calls.remove(callId);
+        call.result.completeExceptionally(e);
+      }
+    }
+
+    private boolean isHandshakeOverdue() {
+      return !established
+          && silentTicks >= (unresponsive ? UNRESPONSIVE_WAIT_TICKS : heartbeatTimeoutTicks);
+    }
+
+    private void scheduleTick() {
+      if (!tickScheduled) {
+        tickScheduled = true;
+        ticker.runAtNextTick(tickTask);
+      }
+    }
+
+    private void checkTimeouts() {
+      tickScheduled = false;
+      // Silence is followed to its end even after the calls that met it have timed out.
+      if (connection != this || (established && calls.isEmpty() && silentTicks == 0)) {
+        return;
+      }
+      silentTicks++;
+      if (silentTicks > (established ? heartbeatTimeoutTicks : HANDSHAKE_TIMEOUT_TICKS)) {
+        unresponsive = true;
+        abort("no heartbeat for " + (silentTicks - 1) * TimeoutTicker.TICK_MILLIS + " ms");
+        return;
+      }
+      if (established && silentTicks == 2) {
+        writer.writeEmptyFrame(FrameHeader.PING);
+      }
+      if (isHandshakeOverdue()) {
+        unresponsive = true;
+        failCalls(call -> true, createFailure("no reply to the handshake"));
+      }
+      long now = System.nanoTime();
+      Predicate<Call<?>> isExpired = call -> now - call.deadlineNanos >= 0;
+      if (calls.values().stream().anyMatch(isExpired)) {
+        failCalls(isExpired, createFailure("the call timed out"));
+      }
+      scheduleTick();
+    }
+
+    private RpcException createFailure(String reason) {
+      String message = address + ": " + reason;
+      return established ? RpcException.unanswered(message) : RpcException.neverSent(message);
+    }
+
+    private void failCalls(Predicate<Call<?>> filter, RequestException failure) {
+      List<Call<?>> failed = calls.values().stream().filter(filter).toList();
+      calls.values().removeIf(filter);
+      failed.forEach(call -> call.result.completeExceptionally(failure));
+    }
+
+    void abort(String reason) {
+      abort(createFailure(reason));
+    }
+
+    private void abort(RequestException failure) {
+      if (connection == this) {
+        connection = null;
+        failCalls(call -> true, failure);
+        if (socket.isRegistered()) {
+          socket.close();
+        }
+      }
+    }
+
+    @Override
+    boolean admitFrame(FrameHeader header) {
+      int limit = established ? FrameHeader.MAX_BODY_LENGTH : FrameHeader.MAX_HANDSHAKE_LENGTH;
+      checkFrame(header.bodyLength() <= limit, "the reply is not in the ListGuard protocol");
+      return header.type() != FrameHeader.PONG;
+    }
+
+    @Override
+    void handleFrame(FrameHeader header, byte[] message, List<ByteBuffer> attachments)
+        throws IOException {
+      RequestException failure = null;
+      if (header.type() != FrameHeader.REPLY) {
+        checkFrame(header.type() == FrameHeader.FAILURE, "unexpected frame type");
+        failure = new RequestException(Failure.parseFrom(message));
+      }
+      if (established) {
+        Call<?> call = calls.remove(header.callId());
+        if (call != null && failure != null) {
+          call.result.completeExceptionally(failure);
+        } else if (call != null) {
+          call.complete(message, attachments);
+        }
+      } else if (failure != null) {
+        abort(failure);
+      } else {
+        established = true;
+        unresponsive = false;
+        new LinkedHashMap<>(calls).forEach(this::sendCall);
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+      silentTicks = 0;
+      super.channelRead(context, bytes);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+      super.channelInactive(context);
+      abort(
+          established
+              ? "the connection was closed"
+              : "the connection was closed during the handshake; do the TLS settings match?");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      abort(describeFailure(cause));
+    }
+  }
+}

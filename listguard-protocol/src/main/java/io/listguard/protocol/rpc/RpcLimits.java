@@ -1,0 +1,14 @@
+package io.listguard.protocol.rpc;
+
+/**
+ * Bounds on what clients can make a server hold. Past one, the request or handshake is refused at
+ * once. Requests of index nodes are exempt.
+ *
+ * @param maxRequestBytes the length of one request
+ * @param maxInFlightBytes the total length of all requests that are arriving or unanswered
+ * @param maxCallsPerConnection the number of unanswered requests on one connection
+ */
+public record RpcLimits(
+    int maxConnections, long maxRequestBytes, long maxInFlightBytes, int maxCallsPerConnection) {
+  public static final RpcLimits DEFAULTS = new RpcLimits(50_000, 64 << 20, 256 << 20, 16_384);
+}

@@ -1,0 +1,174 @@
+package io.listguard.protocol.rpc;
+
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Principal;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Listens on one TCP port, and passes the requests of authenticated connections to handlers. */
+public final class RpcServer implements AutoCloseable {
+  static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A connection with more unsent reply bytes is not read until its caller has caught up. */
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+  /** Runs on an event loop, and refuses a token by throwing a {@link RequestException}. */
+  public interface Authenticator {
+    Principal authenticate(String token);
+  }
+
+  record Route<Q extends MessageLite, R extends MessageLite>(
+      RpcService service, Parser<Q> parser, RpcHandler<Q, R> handler) {
+
+    CompletableFuture<RpcMessage<R>> dispatch(
+        Principal principal, byte[] message, List<ByteBuffer> attachments) {
+      try {
+        return handler.handle(principal, new RpcMessage<>(parser.parseFrom(message), attachments));
+      } catch (InvalidProtocolBufferException e) {
+        return CompletableFuture.failedFuture(
+            new RequestException(
+                ErrorCode.INVALID_ARGUMENT, "Malformed request: " + e.getMessage()));
+      } catch (RuntimeException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+  }
+
+  /** What all connections of one server share. */
+  record Context(
+      Authenticator authenticator,
+      Map<Integer, Route<?, ?>> routesByFrameType,
+      RpcLimits limits,
+      ChannelGroup connections,
+      AtomicLong inFlightBytes) {}
+
+  private final Channel listener;
+  private final Context context;
+
+  private RpcServer(Channel listener, Context context) {
+    this.listener = listener;
+    this.context = context;
+  }
+
+  public static Builder builder(EventLoops eventLoops, Authenticator authenticator) {
+    return new Builder(eventLoops, authenticator);
+  }
+
+  public HostAndPort getAddress() {
+    var address = (InetSocketAddress) listener.localAddress();
+    return HostAndPort.fromParts(address.getHostString(), address.getPort());
+  }
+
+  public int getConnectionCount() {
+    return context.connections.size();
+  }
+
+  /** Closes the port and every connection, but not the event loops. */
+  @Override
+  public void close() {
+    listener.close().syncUninterruptibly();
+    context.connections.close().awaitUninterruptibly();
+  }
+
+  /** Configures and starts a server. */
+  public static final class Builder {
+    private final EventLoops eventLoops;
+    private final Authenticator authenticator;
+    private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
+    private RpcLimits limits = RpcLimits.DEFAULTS;
+    private @Nullable SslContext tls;
+
+    private Builder(EventLoops eventLoops, Authenticator authenticator) {
+      this.eventLoops = eventLoops;
+      this.authenticator = authenticator;
+    }
+
+    /** Every service but {@link RpcService#CLIENT} requires {@link Principal#getIndexNode}. */
+    @CanIgnoreReturnValue
+    public <Q extends MessageLite, R extends MessageLite> Builder addService(
+        RpcService service, Parser<Q> requestParser, RpcHandler<Q, R> handler) {
+      routes.put(service.frameType, new Route<>(service, requestParser, handler));
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setLimits(RpcLimits limits) {
+      this.limits = limits;
+      return this;
+    }
+
+    /** Takes a context from {@link Tls#createServerContext}, or null for plain TCP. */
+    @CanIgnoreReturnValue
+    public Builder setTls(@Nullable SslContext tls) {
+      this.tls = tls;
+      return this;
+    }
+
+    /** Starts listening. Port 0 selects a free port. */
+    public RpcServer start(HostAndPort address) throws IOException {
+      var context =
+          new Context(
+              authenticator,
+              Map.copyOf(routes),
+              limits,
+              new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true),
+              new AtomicLong());
+      ChannelFuture bound =
+          new ServerBootstrap()
+              .group(eventLoops.getGroup())
+              .channelFactory((ChannelFactory<ServerChannel>) EventLoops::createServerSocket)
+              .option(ChannelOption.SO_REUSEADDR, true)
+              .childOption(ChannelOption.SO_KEEPALIVE, true)
+              .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
+              .childHandler(createInitializer(context, tls))
+              .bind(address.getHost(), address.getPort())
+              .awaitUninterruptibly();
+      if (!bound.isSuccess()) {
+        throw new IOException(
+            "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+      }
+      return new RpcServer(bound.channel(), context);
+    }
+
+    private static ChannelInitializer<Channel> createInitializer(
+        Context context, @Nullable SslContext tls) {
+      return new ChannelInitializer<>() {
+        @Override
+        protected void initChannel(Channel socket) {
+          context.connections.add(socket);
+          if (tls != null) {
+            socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+          }
+          socket.pipeline().addLast(new ServerConnection(context, socket));
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.listguard.protocol.rpc;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Handshake;
+import io.listguard.protocol.wire.Principal;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The server's end of one connection, confined to its event loop.
+ *
+ * <p>Invariant: no handler runs before the handshake has succeeded, and once a handler has run,
+ * only the handler can give a failure other than {@code OUTCOME_UNKNOWN}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
+final class ServerConnection extends FrameReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+  private static final long PONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** An estimate of the heap that an unanswered request needs, apart from its own bytes. */
+  private static final int CALL_OVERHEAD_BYTES = 1024;
+
+  private final RpcServer.Context server;
+  private final Channel socket;
+  private final FrameWriter writer;
+  private final Future<?> handshakeTimeout;
+  private @Nullable Principal principal;
+  private boolean limited;
+  private int callCount;
+  private long lastPongNanos = System.nanoTime();
+
+  ServerConnection(RpcServer.Context server, Channel socket) {
+    this.server = server;
+    this.socket = socket;
+    this.writer = new FrameWriter(socket);
+    this.handshakeTimeout =
+        socket
+            .eventLoop()
+            .schedule(
+                () -> socket.close(), RpcServer.HANDSHAKE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  boolean admitFrame(FrameHeader header) {
+    if (principal == null) {
+      checkFrame(
+          header.type() == FrameHeader.HANDSHAKE
+              && header.partCount() == 1
+              && header.bodyLength() <= FrameHeader.MAX_HANDSHAKE_LENGTH,
+          "the first frame is not a ListGuard handshake");
+      return true;
+    }
+    if (header.type() == FrameHeader.PING) {
+      writer.writeEmptyFrame(FrameHeader.PONG);
+      return false;
+    }
+    try {
+      acquireCapacity(header);
+      return true;
+    } catch (RequestException e) {
+      writeFailure(header, e);
+      return false;
+    }
+  }
+
+  private void acquireCapacity(FrameHeader request) {
+    if (!limited) {
+      return;
+    }
+    RpcLimits limits = server.limits();
+    if (request.bodyLength() > limits.maxRequestBytes() || request.partCount() > 1) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A request of %d bytes in %d parts exceeds the limit of %d bytes in 1 part"
+              .formatted(request.bodyLength(), request.partCount(), limits.maxRequestBytes()));
+    }
+    callCount++;
+    long inFlightBytes = server.inFlightBytes().addAndGet(estimateBytes(request));
+    if (callCount > limits.maxCallsPerConnection() || inFlightBytes > limits.maxInFlightBytes()) {
+      releaseCapacity(request);
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "Too many requests in flight: the limits are %d per connection and %d bytes per node"
+              .formatted(limits.maxCallsPerConnection(), limits.maxInFlightBytes()));
+    }
+  }
+
+  private void releaseCapacity(FrameHeader request) {
+    if (limited) {
+      callCount--;
+      server.inFlightBytes().addAndGet(-estimateBytes(request));
+    }
+  }
+
+  private static long estimateBytes(FrameHeader request) {
+    return (long) request.bodyLength() + CALL_OVERHEAD_BYTES;
+  }
+
+  @Override
+  void handleFrame(FrameHeader header, byte[] message, List<ByteBuffer> attachments)
+      throws IOException {
+    if (principal == null) {
+      handleHandshake(header, Handshake.parseFrom(message));
+      return;
+    }
+    RpcServer.Route<?, ?> route = server.routesByFrameType().get(header.type());
+    if (route == null || (route.service() != RpcService.CLIENT && !principal.getIndexNode())) {
+      String problem = "This port does not offer service " + header.type() + " to this token";
+      finishCall(header, null, new RequestException(ErrorCode.PERMISSION_DENIED, problem));
+      return;
+    }
+    route
+        .dispatch(principal, message, attachments)
+        .whenComplete(
+            (reply, failure) -> {
+              if (socket.eventLoop().inEventLoop()) {
+                finishCall(header, reply, failure);
+              } else {
+                socket.eventLoop().execute(() -> finishCall(header, reply, failure));
+              }
+            });
+  }
+
+  private void handleHandshake(FrameHeader header, Handshake handshake) {
+    try {
+      if (handshake.getWireVersion() != FrameHeader.WIRE_VERSION) {
+        throw new RequestException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The caller has wire version %d, but the server has %d"
+                .formatted(handshake.getWireVersion(), FrameHeader.WIRE_VERSION));
+      }
+      if (server.connections().size() > server.limits().maxConnections()) {
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            "The node is at its limit of " + server.limits().maxConnections() + " connections");
+      }
+      principal = server.authenticator().authenticate(handshake.getToken());
+      limited = !principal.getIndexNode();
+      handshakeTimeout.cancel(false);
+      writer.writeFrame(FrameHeader.REPLY, header.callId(), RpcMessage.of(principal));
+    } catch (RequestException e) {
+      writeFailure(header, e);
+      writer.flush();
+      socket.close();
+    }
+  }
+
+  private void finishCall(
+      FrameHeader request, @Nullable RpcMessage<?> reply, @Nullable Throwable failure) {
+    releaseCapacity(request);
+    if (reply != null) {
+      try {
+        writer.writeFrame(FrameHeader.REPLY, request.callId(), reply);
+      } catch (RequestException e) {
+        writeInternalError(request, e);
+      }
+    } else if (failure != null && Futures.unwrap(failure) instanceof RequestException expected) {
+      writeFailure(request, expected);
+    } else {
+      writeInternalError(request, failure);
+    }
+  }
+
+  private void writeInternalError(FrameHeader request, @Nullable Throwable cause) {
+    LOG.error("A request from {} failed", socket.remoteAddress(), cause);
+    writeFailure(
+        request, new RequestException(ErrorCode.OUTCOME_UNKNOWN, "Internal error: " + cause));
+  }
+
+  private void writeFailure(FrameHeader request, RequestException failure) {
+    writer.writeFrame(FrameHeader.FAILURE, request.callId(), RpcMessage.of(failure.getFailure()));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    // The caller's ping may be queued behind a long frame, so progress on that frame is a
+    // heartbeat.
+    if (principal != null
+        && getIncompleteFrame() != null
+        && System.nanoTime() - lastPongNanos > PONG_INTERVAL_NANOS) {
+      lastPongNanos = System.nanoTime();
+      writer.writeEmptyFrame(FrameHeader.PONG);
+    }
+    // The superclass would request more input here, even while reading is suspended.
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    socket.config().setAutoRead(socket.isWritable());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    handshakeTimeout.cancel(false);
+    FrameHeader incomplete = getIncompleteFrame();
+    if (incomplete != null) {
+      releaseCapacity(incomplete);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      // The message of a TLS error can quote the received bytes, which may hold a token.
+      LOG.warn(
+          "Closing the connection from {}: {}",
+          socket.remoteAddress(),
+          cause.getCause() == null ? cause.toString() : cause.getCause().getClass().getName());
+    }
+    socket.close();
+  }
+}
