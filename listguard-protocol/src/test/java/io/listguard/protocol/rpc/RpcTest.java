@@ -1,0 +1,224 @@
+package io.listguard.protocol.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.StringValue;
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Principal;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RpcTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final RpcLimits LIMITS = new RpcLimits(2, 100_000, 150_000, 2);
+
+  private final EventLoops serverLoops = new EventLoops("server", 1);
+  private final Set<String> handledRequests = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private RpcServer server;
+  private HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        RpcServer.builder(serverLoops, RpcTest::authenticate)
+            .setLimits(LIMITS)
+            .addService(RpcService.CLIENT, StringValue.parser(), this::handleRequest)
+            .addService(RpcService.PEER, StringValue.parser(), this::handleRequest)
+            .start(address);
+    address = server.getAddress();
+  }
+
+  @AfterEach
+  void stopServer() {
+    release.complete(null);
+    serverLoops.close();
+  }
+
+  private static Principal authenticate(String token) {
+    if (token.equals("wrong")) {
+      throw new RequestException(ErrorCode.UNAUTHENTICATED, "Invalid token");
+    }
+    return Principal.newBuilder().setIndexNode(token.equals("node")).build();
+  }
+
+  private CompletableFuture<RpcMessage<StringValue>> handleRequest(
+      Principal principal, RpcMessage<StringValue> request) {
+    String command = request.message().getValue().strip();
+    handledRequests.add(command);
+    return switch (command) {
+      case "delay" -> release.thenApply(unused -> request);
+      case "block event loop" -> completedFuture(release.thenApply(unused -> request).join());
+      case "refuse" -> throw new RequestException(ErrorCode.NOT_FOUND, "Absent");
+      case "throw" -> throw new IllegalStateException("Expected by the test");
+      default -> completedFuture(request);
+    };
+  }
+
+  private RpcChannel openChannel(String token) {
+    return openChannel(token, TIMEOUT);
+  }
+
+  private RpcChannel openChannel(String token, Duration heartbeatTimeout) {
+    return new NettyTransport(EventLoops.getShared(), token, null, heartbeatTimeout)
+        .openChannel(address);
+  }
+
+  private static CompletableFuture<String> sendText(RpcChannel channel, String text) {
+    return sendText(channel, RpcService.CLIENT, text, TIMEOUT);
+  }
+
+  private static CompletableFuture<String> sendText(
+      RpcChannel channel, RpcService service, String text, Duration timeout) {
+    return channel
+        .call(service, RpcMessage.of(StringValue.of(text)), StringValue.parser(), timeout)
+        .thenApply(reply -> reply.message().getValue());
+  }
+
+  private static ErrorCode getErrorCode(CompletableFuture<?> call) {
+    return ((RequestException) Futures.unwrap(catchThrowable(call::join))).getCode();
+  }
+
+  private static void awaitConnection(RpcChannel channel) {
+    await().ignoreExceptions().until(() -> sendText(channel, "echo").join().equals("echo"));
+  }
+
+  @Test
+  void matchesConcurrentRepliesToTheirCalls() {
+    RpcChannel channel = openChannel("node");
+    var delayed = sendText(channel, "delay");
+    List<String> texts = IntStream.range(0, 20_000).mapToObj(String::valueOf).toList();
+
+    assertThat(Futures.mapAll(texts, text -> sendText(channel, text)).join()).isEqualTo(texts);
+    assertThat(delayed).isNotDone();
+    release.complete(null);
+    assertThat(delayed.join()).isEqualTo("delay");
+  }
+
+  @Test
+  void sendsTheSameAttachmentsRepeatedlyPastTheWriteBufferLimit() {
+    var random = new Random(1);
+    var attachments = new ArrayList<ByteBuffer>();
+    for (int length : new int[] {0, 1, 2047, 2048, 1 << 20}) {
+      byte[] bytes = new byte[length + 3];
+      random.nextBytes(bytes);
+      attachments.add(ByteBuffer.wrap(bytes).position(3));
+      attachments.add(ByteBuffer.wrap(bytes).asReadOnlyBuffer());
+      attachments.add(ByteBuffer.allocateDirect(bytes.length).put(bytes).position(3));
+    }
+    var request = new RpcMessage<>(StringValue.of("echo"), attachments);
+    RpcChannel channel = openChannel("node");
+
+    var replies =
+        Futures.mapAll(
+            IntStream.range(0, 12).boxed().toList(),
+            unused -> channel.call(RpcService.PEER, request, StringValue.parser(), TIMEOUT));
+
+    assertThat(replies.join()).hasSize(12).allMatch(request::equals);
+  }
+
+  @Test
+  void passesOnRefusalsAndReportsHandlerErrorsAsUnknownOutcomes() {
+    RpcChannel channel = openChannel("client");
+
+    assertThat(getErrorCode(sendText(channel, "refuse"))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(getErrorCode(sendText(channel, "throw"))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void runsNoHandlerWithoutTheRequiredToken() {
+    assertThat(getErrorCode(sendText(openChannel("wrong"), "a")))
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(getErrorCode(sendText(openChannel("client"), RpcService.PEER, "b", TIMEOUT)))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(handledRequests).isEmpty();
+  }
+
+  @Test
+  void distinguishesUnansweredFromNeverSentAndReconnects() throws IOException {
+    RpcChannel channel = openChannel("client");
+    var unanswered = sendText(channel, "delay");
+    await().until(() -> handledRequests.contains("delay"));
+    server.close();
+
+    assertThat(getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(getErrorCode(sendText(channel, "never sent"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    startServer();
+    assertThat(sendText(channel, "echo").join()).isEqualTo("echo");
+    assertThat(handledRequests).containsOnly("delay", "echo");
+  }
+
+  @Test
+  void detectsAPausedServerAndNeverSendsARejectedCall() {
+    RpcChannel channel = openChannel("client", NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT);
+    awaitConnection(channel);
+
+    assertThat(getErrorCode(sendText(channel, "block event loop")))
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(getErrorCode(sendText(channel, "never sent"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    release.complete(null);
+    awaitConnection(channel);
+    assertThat(handledRequests).doesNotContain("never sent");
+  }
+
+  @Test
+  void aSlowHandlerFailsOnlyTheCallWhoseTimeoutHasPassed() {
+    RpcChannel channel = openChannel("client", NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT);
+    awaitConnection(channel);
+    var longCall = sendText(channel, "delay");
+    var shortCall = sendText(channel, RpcService.CLIENT, "delay", Duration.ofMillis(100));
+    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS).execute(() -> release.complete(null));
+
+    assertThat(getErrorCode(shortCall)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(longCall.join()).isEqualTo("delay");
+  }
+
+  @Test
+  void refusesRequestsPastEachLimitAndKeepsTheConnection() {
+    RpcChannel channel = openChannel("client");
+    String large = "delay" + " ".repeat(90_000);
+
+    assertThat(getErrorCode(sendText(channel, "x".repeat(5 << 20))))
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    var first = sendText(channel, large);
+    assertThat(getErrorCode(sendText(channel, large))).isEqualTo(ErrorCode.OVERLOADED);
+    var second = sendText(channel, "delay");
+    assertThat(getErrorCode(sendText(channel, "third"))).isEqualTo(ErrorCode.OVERLOADED);
+    release.complete(null);
+    CompletableFuture.allOf(first, second).join();
+    assertThat(sendText(channel, large).join()).isEqualTo(large);
+  }
+
+  @Test
+  void refusesConnectionsPastTheLimit() {
+    RpcChannel first = openChannel("client");
+    awaitConnection(first);
+    awaitConnection(openChannel("client"));
+    RpcChannel third = openChannel("client");
+
+    assertThat(getErrorCode(sendText(third, "echo"))).isEqualTo(ErrorCode.OVERLOADED);
+    first.close();
+    awaitConnection(third);
+    assertThat(getErrorCode(sendText(first, "echo"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+}
