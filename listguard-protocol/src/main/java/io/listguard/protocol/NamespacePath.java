@@ -113,9 +113,14 @@ public final class NamespacePath {
 
   public NamespacePath getParent() {
     if (isRoot()) {
-      throw createError("/", "the root cannot be created, renamed or deleted");
+      throw createError("/", "the root has no parent");
     }
-    return new NamespacePath(names.subList(0, names.size() - 1));
+    return getAncestor(names.size() - 1);
+  }
+
+  /** Returns the path of the first {@code depth} names. */
+  public NamespacePath getAncestor(int depth) {
+    return depth == names.size() ? this : new NamespacePath(names.subList(0, depth));
   }
 
   public NamespacePath resolve(String name) {

@@ -1,0 +1,198 @@
+package io.listguard.server.namespace;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.RequestId;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs one mutation request until it has a logged result.
+ *
+ * <p>Invariant: a request id has at most one result. The result is written with the mutation's
+ * effects, on condition that the id has none, in a partition that every attempt derives from the
+ * request alone: the first name's shard as of the id's timestamp, which no later split changes.
+ *
+ * <p>The first attempt plans at the node's latest timestamp, which may be stale; its conditions are
+ * checked when it commits. A failure has no conditions, so it is logged only if it was found at a
+ * timestamp taken after the request arrived.
+ */
+final class MutationCall {
+  private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(4);
+  private static final int MIN_ATTEMPT_COUNT = 4;
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
+  private static final Duration MAX_DELAY = Duration.ofMillis(100);
+
+  private record Plan(Transaction transaction, Response result) {}
+
+  private final Scheduler scheduler;
+  private final NamespaceService namespace;
+  private final NamespaceListener listener;
+  private final Index index;
+  private final RequestId requestId;
+  private final String principal;
+  private final List<MutationStep> steps;
+  private final List<MutationInputs.Operand> operands = new ArrayList<>();
+  private final SlotKey firstSlot;
+  private final ByteString resultKey;
+  private final long startNanos;
+  private int attemptCount;
+
+  MutationCall(
+      Scheduler scheduler,
+      NamespaceService namespace,
+      NamespaceListener listener,
+      MutationRequest request,
+      String principal) {
+    this.scheduler = scheduler;
+    this.namespace = namespace;
+    this.listener = listener;
+    this.index = namespace.getIndex();
+    this.requestId = request.getRequestId();
+    this.principal = principal;
+    if (requestId.getTimestamp() <= 0) {
+      throw new RequestException(ErrorCode.INVALID_ARGUMENT, "request_id has no timestamp");
+    }
+    steps = MutationStep.parse(request);
+    steps.forEach(step -> operands.addAll(step.getOperands()));
+    firstSlot =
+        new SlotKey(operands.get(0).handle().getDirectoryId(), operands.get(0).path().getName());
+    resultKey =
+        Table.REQUEST
+            .newKey()
+            .add(requestId.getTimestamp())
+            .add(requestId.getRandomHigh())
+            .add(requestId.getRandomLow())
+            .build();
+    startNanos = scheduler.nanoTime();
+  }
+
+  CompletableFuture<MutationResponse> run() {
+    long newest = requestId.getTimestamp();
+    for (MutationInputs.Operand operand : operands) {
+      newest = Math.max(newest, operand.handle().getResolvedTimestamp());
+    }
+    return retryConflicts(
+            index
+                .catchUpTo(newest)
+                .thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true)))
+        .thenApply(
+            result -> {
+              if (result.hasFailure()) {
+                throw new RequestException(result.getFailure());
+              }
+              return result.getMutation();
+            });
+  }
+
+  private CompletableFuture<Response> retryConflicts(CompletableFuture<Response> attempt) {
+    return Futures.recover(
+        attempt,
+        ConflictException.class,
+        conflict -> {
+          if (++attemptCount >= MIN_ATTEMPT_COUNT
+              && scheduler.nanoTime() - startNanos > CONFLICT_TIMEOUT.toNanos()) {
+            throw new RequestException(
+                ErrorCode.OVERLOADED,
+                "Contention on "
+                    + operands.get(0).path()
+                    + " ("
+                    + conflict.getMessage()
+                    + "); retry later");
+          }
+          CompletableFuture<Void> delay =
+              attemptCount == 1
+                  ? CompletableFuture.completedFuture(null)
+                  : Futures.backOff(scheduler, attemptCount - 2, INITIAL_DELAY, MAX_DELAY);
+          return retryConflicts(
+              delay
+                  .thenCompose(unused -> index.takeTimestamp())
+                  .thenCompose(this::attemptUnlessLogged));
+        });
+  }
+
+  private CompletableFuture<Response> attemptUnlessLogged(long timestamp) {
+    return index
+        .getRow(getResultPartition(index.beginTransaction()), resultKey, timestamp)
+        .thenCompose(
+            logged ->
+                logged.isPresent()
+                    ? CompletableFuture.completedFuture(Rows.parse(Response.parser(), logged.get()))
+                    : attempt(timestamp, /* optimistic= */ false));
+  }
+
+  private CompletableFuture<Response> attempt(long timestamp, boolean optimistic) {
+    Transaction transaction = index.beginTransaction();
+    CompletableFuture<Plan> plan =
+        new MutationPlanner(scheduler, namespace, listener, transaction, timestamp)
+            .plan(steps, operands, principal, optimistic)
+            .thenApply(
+                response ->
+                    new Plan(transaction, Response.newBuilder().setMutation(response).build()));
+    return Futures.recover(
+            plan,
+            RequestException.class,
+            refusal -> CompletableFuture.completedFuture(planRefusal(refusal, optimistic)))
+        .thenCompose(planned -> commit(planned.transaction(), planned.result()));
+  }
+
+  private Plan planRefusal(RequestException refusal, boolean optimistic) {
+    if (refusal.getCode() == ErrorCode.SNAPSHOT_EXPIRED
+        || (optimistic && isResult(refusal.getCode()))) {
+      throw new ConflictException("The mutation was planned at a stale timestamp");
+    }
+    if (!isResult(refusal.getCode())) {
+      throw refusal;
+    }
+    return new Plan(
+        index.beginTransaction(),
+        Response.newBuilder().setFailure(refusal.getFailure().toBuilder().setLogged(true)).build());
+  }
+
+  /** Returns whether the code describes the namespace, and not the cluster's condition. */
+  private static boolean isResult(ErrorCode code) {
+    return switch (code) {
+      case NOT_FOUND,
+          ALREADY_EXISTS,
+          NOT_A_DIRECTORY,
+          IS_A_DIRECTORY,
+          DIRECTORY_NOT_EMPTY,
+          DIRECTORY_MOVED,
+          PRECONDITION_FAILED,
+          LEASE_EXPIRED,
+          PERMISSION_DENIED,
+          INVALID_ARGUMENT ->
+          true;
+      default -> false;
+    };
+  }
+
+  private CompletableFuture<Response> commit(Transaction transaction, Response result) {
+    int partition = getResultPartition(transaction);
+    transaction.requireLayout(firstSlot);
+    transaction.requireRow(partition, resultKey, null);
+    transaction.putRow(partition, resultKey, result.toByteString());
+    return transaction.commit().thenApply(unused -> result);
+  }
+
+  private int getResultPartition(Transaction transaction) {
+    return transaction
+        .getLayout(firstSlot.directoryId())
+        .rewindTo(requestId.getTimestamp())
+        .getPartition(firstSlot.name());
+  }
+}

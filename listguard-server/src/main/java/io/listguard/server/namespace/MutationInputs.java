@@ -1,0 +1,246 @@
+package io.listguard.server.namespace;
+
+import com.google.common.collect.Iterables;
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Slot;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots that one attempt of a mutation depends on, read at one timestamp. Loading them also
+ * makes the attempt's transaction conditional on them and on the paths to them.
+ */
+final class MutationInputs {
+  /** With more unknown names than this, one listing of a merged directory replaces the lookups. */
+  private static final int MAX_STORE_LOOKUPS = 64;
+
+  private static final int MAX_CONCURRENT_DIRECTORIES = 256;
+
+  /**
+   * A name that the mutation reads or writes.
+   *
+   * @param usuallyAbsent whether a first attempt may assume, without a read, that it has no entry
+   * @param needsEmptiness whether the mutation depends on a directory there being empty
+   */
+  record Operand(
+      NamespacePath path, DirectoryHandle handle, boolean usuallyAbsent, boolean needsEmptiness) {}
+
+  private final Index index;
+  private final PathResolver paths;
+  private final Overlay overlay;
+  private final StoreView store;
+  private final Transaction transaction;
+  private final long timestamp;
+  private final Map<NamespacePath, IndexedDirectory> parents = new ConcurrentHashMap<>();
+  private final Map<SlotKey, Entry> entries = new ConcurrentHashMap<>();
+  private final Set<Long> emptyDirectoryIds = ConcurrentHashMap.newKeySet();
+
+  MutationInputs(NamespaceService namespace, Transaction transaction, long timestamp) {
+    this.index = namespace.getIndex();
+    this.paths = namespace.getPaths();
+    this.overlay = namespace.getOverlay();
+    this.store = namespace.getStoreView();
+    this.transaction = transaction;
+    this.timestamp = timestamp;
+  }
+
+  /** With {@code optimistic}, names that are usually absent are left to the commit to check. */
+  CompletableFuture<Void> load(List<Operand> operands, boolean optimistic) {
+    Map<NamespacePath, List<Operand>> byParent = new LinkedHashMap<>();
+    for (Operand operand : operands) {
+      byParent
+          .computeIfAbsent(operand.path().getParent(), unused -> new ArrayList<>())
+          .add(operand);
+    }
+    var groups =
+        Iterables.partition(
+                byParent.entrySet(),
+                Math.max(1, Math.min(byParent.size(), MAX_CONCURRENT_DIRECTORIES)))
+            .iterator();
+    return Futures.repeatWhile(
+        () ->
+            Futures.mapAll(
+                    groups.next(),
+                    group ->
+                        paths
+                            .locate(group.getKey(), timestamp)
+                            .thenCompose(
+                                location ->
+                                    loadDirectory(
+                                        checkHandles(location, group.getValue()),
+                                        group.getValue(),
+                                        optimistic)))
+                .thenApply(unused -> groups.hasNext()));
+  }
+
+  private static IndexedDirectory checkHandles(Location location, List<Operand> operands) {
+    if (location instanceof Location.Directory found) {
+      IndexedDirectory parent = found.directory();
+      boolean current = true;
+      for (Operand operand : operands) {
+        current &=
+            operand.handle().getDirectoryId() == parent.getId()
+                && operand.handle().getPathToken() == parent.pathToken();
+      }
+      if (current) {
+        return parent;
+      }
+    }
+    throw new RequestException(
+        ErrorCode.DIRECTORY_MOVED,
+        "Directory " + operands.get(0).path().getParent() + " was renamed or deleted");
+  }
+
+  private CompletableFuture<Void> loadDirectory(
+      IndexedDirectory parent, List<Operand> operands, boolean optimistic) {
+    parents.put(parent.path(), parent);
+    Set<String> names = new LinkedHashSet<>();
+    synchronized (transaction) {
+      transaction.requireUnmoved(parent.pathIds(), timestamp);
+      for (Operand operand : operands) {
+        if (optimistic && operand.usuallyAbsent() && !DirectoryIds.isBacked(parent.getId())) {
+          transaction.requireNoEntry(new SlotKey(parent.getId(), operand.path().getName()));
+        } else {
+          names.add(operand.path().getName());
+        }
+      }
+    }
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return index
+        .getDirectories()
+        .getSlots(parent.getId(), names, timestamp, timestamp)
+        .thenCompose(read -> observeStore(parent, acceptSlots(parent, read)))
+        .thenCompose(unused -> loadEmptiness(operands));
+  }
+
+  /** Returns the names about which only the store knows. */
+  private List<String> acceptSlots(IndexedDirectory parent, DirectoryRead read) {
+    List<String> unindexedNames = new ArrayList<>();
+    synchronized (transaction) {
+      for (NamedSlot named : read.slots()) {
+        var key = new SlotKey(parent.getId(), named.getName());
+        Slot slot = named.getSlot();
+        if (slot.hasEntry()) {
+          entries.put(key, slot.getEntry());
+          transaction.requireVersion(key, slot.getVersion());
+        } else if (slot.hasTombstone() || !read.merged()) {
+          transaction.requireNoEntry(key);
+        } else {
+          unindexedNames.add(key.name());
+          transaction.requireEmptySince(key, timestamp);
+        }
+      }
+    }
+    return unindexedNames;
+  }
+
+  /** Adopts those of {@code names} that the store has, after which the mutation starts again. */
+  private CompletableFuture<Void> observeStore(IndexedDirectory parent, List<String> names) {
+    String prefix = parent.getBackingPrefix();
+    Map<String, Entry> found = new ConcurrentSkipListMap<>();
+    CompletableFuture<?> observed;
+    if (names.size() <= MAX_STORE_LOOKUPS) {
+      observed =
+          Futures.mapAll(
+              names,
+              name ->
+                  store
+                      .lookUp(prefix + name)
+                      .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
+    } else {
+      Set<String> nameSet = new HashSet<>(names);
+      observed =
+          store.listChildren(
+              prefix,
+              children -> {
+                children.keySet().retainAll(nameSet);
+                found.putAll(children);
+                return CompletableFuture.completedFuture(true);
+              });
+    }
+    return observed.thenCompose(
+        unused ->
+            found.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : overlay
+                    .adoptNow(parent, found, timestamp)
+                    .thenRun(
+                        () -> {
+                          throw new ConflictException("A name was adopted from the store");
+                        }));
+  }
+
+  private CompletableFuture<Void> loadEmptiness(List<Operand> operands) {
+    List<DirectoryEntry> directories = new ArrayList<>();
+    for (Operand operand : operands) {
+      Entry entry = operand.needsEmptiness() ? getEntry(getPosition(operand.path())) : null;
+      if (entry != null && entry.hasDirectory()) {
+        directories.add(entry.getDirectory());
+      }
+    }
+    return Futures.mapAll(
+            directories,
+            directory ->
+                overlay
+                    .isEmpty(directory, timestamp)
+                    .thenAccept(
+                        empty -> {
+                          if (empty) {
+                            emptyDirectoryIds.add(directory.getDirectoryId());
+                            synchronized (transaction) {
+                              transaction.requireUnchanged(directory.getDirectoryId(), timestamp);
+                            }
+                          }
+                        }))
+        .thenRun(() -> {});
+  }
+
+  Position getPosition(NamespacePath path) {
+    return new Position(Objects.requireNonNull(parents.get(path.getParent())), path.getName());
+  }
+
+  @Nullable Entry getEntry(Position position) {
+    return entries.get(position.toSlotKey());
+  }
+
+  /** Writes an entry, or a tombstone for null, so that later steps of the mutation see it. */
+  void setEntry(Position position, @Nullable Entry entry) {
+    SlotKey key = position.toSlotKey();
+    if (entry == null) {
+      entries.remove(key);
+      transaction.putTombstone(key);
+    } else {
+      entries.put(key, entry);
+      transaction.putEntry(key, entry);
+    }
+  }
+
+  boolean isEmpty(DirectoryEntry directory) {
+    return emptyDirectoryIds.contains(directory.getDirectoryId());
+  }
+}

@@ -1,0 +1,219 @@
+package io.listguard.server.namespace;
+
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.CreateFile;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The rules of the namespace: turns the steps of a mutation into writes, or refuses them. */
+final class MutationPlanner {
+  private final Scheduler scheduler;
+  private final NamespaceListener listener;
+  private final Index index;
+  private final Transaction transaction;
+  private final MutationInputs inputs;
+  private final long timestamp;
+  private final long timeMillis;
+  private final Set<Long> movedDirectoryIds = new HashSet<>();
+
+  MutationPlanner(
+      Scheduler scheduler,
+      NamespaceService namespace,
+      NamespaceListener listener,
+      Transaction transaction,
+      long timestamp) {
+    this.scheduler = scheduler;
+    this.listener = listener;
+    this.index = namespace.getIndex();
+    this.transaction = transaction;
+    this.inputs = new MutationInputs(namespace, transaction, timestamp);
+    this.timestamp = timestamp;
+    this.timeMillis = scheduler.currentTimeMillis();
+  }
+
+  /** Fills the transaction and returns the response that holds if it commits. */
+  CompletableFuture<MutationResponse> plan(
+      List<MutationStep> steps,
+      List<MutationInputs.Operand> operands,
+      String principal,
+      boolean optimistic) {
+    CompletableFuture<Void> loaded = inputs.load(operands, optimistic);
+    // A large batch must not be planned on the network thread that delivered its last read.
+    return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
+        .thenCompose(
+            unused -> {
+              if (steps.get(0) instanceof MutationStep.FileCreation step) {
+                return createFile(
+                    inputs.getPosition(step.target().path()), step.request(), principal);
+              }
+              if (steps.get(0) instanceof MutationStep.DirectoryCreation step) {
+                return createDirectory(inputs.getPosition(step.target().path()));
+              }
+              deleteAndRename(steps);
+              return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
+            });
+  }
+
+  private CompletableFuture<MutationResponse> createFile(
+      Position position, CreateFile request, String principal) {
+    Entry existing = inputs.getEntry(position);
+    if (existing == null) {
+      if (request.hasExpectedEtag()) {
+        throw NamespaceErrors.create(ErrorCode.NOT_FOUND, position.toPath());
+      }
+    } else if (existing.hasDirectory()) {
+      throw NamespaceErrors.create(ErrorCode.IS_A_DIRECTORY, position.toPath());
+    } else if (request.hasExpectedEtag()
+        && !request.getExpectedEtag().equals(existing.getFile().getEtag())) {
+      throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
+    } else if (!request.hasExpectedEtag() && !request.getOverwrite()) {
+      throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, position.toPath());
+    } else {
+      remove(position, existing, /* replaced= */ true);
+    }
+    return listener
+        .checkUpload(transaction, position, request.getFile(), principal, timestamp)
+        .thenApply(
+            unused -> {
+              add(position, Entry.newBuilder().setFile(request.getFile()));
+              return MutationResponse.newBuilder().setModificationTimeMillis(timeMillis).build();
+            });
+  }
+
+  private CompletableFuture<MutationResponse> createDirectory(Position position) {
+    if (inputs.getEntry(position) != null) {
+      throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, position.toPath());
+    }
+    return index
+        .allocateNumbers(1)
+        .thenApply(
+            number -> {
+              SlotKey slot = position.toSlotKey();
+              long id =
+                  DirectoryIds.create(number, /* backed= */ false, transaction.getPartition(slot));
+              PathResolver.putLink(transaction, id, slot);
+              add(
+                  position,
+                  Entry.newBuilder().setDirectory(DirectoryEntry.newBuilder().setDirectoryId(id)));
+              return MutationResponse.newBuilder()
+                  .setModificationTimeMillis(timeMillis)
+                  .setCreatedDirectory(position.parent().toHandle(timestamp).setDirectoryId(id))
+                  .build();
+            });
+  }
+
+  private void add(Position position, Entry.Builder builder) {
+    Entry entry = builder.setModificationTimeMillis(timeMillis).build();
+    inputs.setEntry(position, entry);
+    listener.recordChange(transaction, new NamespaceChange.Created(position, entry));
+  }
+
+  private void deleteAndRename(List<MutationStep> steps) {
+    List<Position> destinations = new ArrayList<>();
+    for (MutationStep step : steps) {
+      if (step instanceof MutationStep.Deletion deletion) {
+        delete(inputs.getPosition(deletion.target().path()), deletion.request());
+      } else if (step instanceof MutationStep.Move move) {
+        Position destination = inputs.getPosition(move.destination().path());
+        destinations.add(destination);
+        rename(inputs.getPosition(move.source().path()), destination, move.overwrite());
+      }
+    }
+    // With the path checks at commit, this also rules out a cycle from concurrent renames.
+    for (Position destination : destinations) {
+      if (!Collections.disjoint(movedDirectoryIds, destination.parent().pathIds())) {
+        throw new RequestException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Destination "
+                + destination.toPath()
+                + " is under a directory that is being renamed or deleted");
+      }
+    }
+  }
+
+  private void delete(Position position, Delete request) {
+    Entry entry = getExisting(position);
+    checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
+    remove(position, entry, /* replaced= */ false);
+  }
+
+  private void rename(Position source, Position destination, boolean overwrite) {
+    Entry entry = getExisting(source);
+    Entry existing = inputs.getEntry(destination);
+    if (existing != null) {
+      if (!overwrite) {
+        throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, destination.toPath());
+      }
+      if (source.toSlotKey().equals(destination.toSlotKey())) {
+        return;
+      }
+      checkRemovable(
+          destination,
+          existing,
+          entry.hasFile() ? Delete.Kind.FILE : Delete.Kind.DIRECTORY,
+          /* recursive= */ false);
+      remove(destination, existing, /* replaced= */ true);
+    }
+    if (entry.hasDirectory()) {
+      PathResolver.putLink(transaction, recordMove(entry), destination.toSlotKey());
+      entry =
+          entry.toBuilder()
+              .setDirectory(
+                  entry.getDirectory().toBuilder().setRenameToken(scheduler.getRandom().nextLong()))
+              .build();
+    }
+    inputs.setEntry(source, null);
+    inputs.setEntry(destination, entry);
+    listener.recordChange(transaction, new NamespaceChange.Moved(source, destination, entry));
+  }
+
+  private Entry getExisting(Position position) {
+    Entry entry = inputs.getEntry(position);
+    if (entry == null) {
+      throw NamespaceErrors.create(ErrorCode.NOT_FOUND, position.toPath());
+    }
+    return entry;
+  }
+
+  private void checkRemovable(
+      Position position, Entry entry, Delete.Kind expectedKind, boolean recursive) {
+    if (entry.hasFile() && expectedKind == Delete.Kind.DIRECTORY) {
+      throw NamespaceErrors.create(ErrorCode.NOT_A_DIRECTORY, position.toPath());
+    }
+    if (entry.hasDirectory() && expectedKind == Delete.Kind.FILE) {
+      throw NamespaceErrors.create(ErrorCode.IS_A_DIRECTORY, position.toPath());
+    }
+    if (entry.hasDirectory() && !recursive && !inputs.isEmpty(entry.getDirectory())) {
+      throw NamespaceErrors.create(ErrorCode.DIRECTORY_NOT_EMPTY, position.toPath());
+    }
+  }
+
+  private void remove(Position position, Entry entry, boolean replaced) {
+    inputs.setEntry(position, null);
+    if (entry.hasDirectory()) {
+      PathResolver.deleteLink(transaction, recordMove(entry));
+    }
+    listener.recordChange(transaction, new NamespaceChange.Removed(position, entry, replaced));
+  }
+
+  private long recordMove(Entry entry) {
+    long id = entry.getDirectory().getDirectoryId();
+    transaction.recordMove(id);
+    movedDirectoryIds.add(id);
+    return id;
+  }
+}

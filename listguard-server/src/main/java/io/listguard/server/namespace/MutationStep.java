@@ -1,0 +1,128 @@
+package io.listguard.server.namespace;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.CreateFile;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.MutationBatch;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Rename;
+import io.listguard.protocol.wire.Target;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One validated step of a mutation. Only a batch has more than one. */
+sealed interface MutationStep {
+  int MAX_BATCH_STEPS = 250_000;
+  int MAX_FILE_ENTRY_BYTES = 8192;
+
+  List<MutationInputs.Operand> getOperands();
+
+  record FileCreation(MutationInputs.Operand target, CreateFile request) implements MutationStep {
+    @Override
+    public List<MutationInputs.Operand> getOperands() {
+      return List.of(target);
+    }
+  }
+
+  record DirectoryCreation(MutationInputs.Operand target) implements MutationStep {
+    @Override
+    public List<MutationInputs.Operand> getOperands() {
+      return List.of(target);
+    }
+  }
+
+  record Deletion(MutationInputs.Operand target, Delete request) implements MutationStep {
+    @Override
+    public List<MutationInputs.Operand> getOperands() {
+      return List.of(target);
+    }
+  }
+
+  record Move(MutationInputs.Operand source, MutationInputs.Operand destination, boolean overwrite)
+      implements MutationStep {
+    @Override
+    public List<MutationInputs.Operand> getOperands() {
+      return List.of(source, destination);
+    }
+  }
+
+  /** Returns at least one step, or throws a {@link RequestException} for an invalid request. */
+  static List<MutationStep> parse(MutationRequest request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_FILE -> List.of(parse(request.getCreateFile()));
+      case CREATE_DIRECTORY ->
+          List.of(new DirectoryCreation(parseNew(request.getCreateDirectory().getTarget(), false)));
+      case RENAME -> List.of(parse(request.getRename()));
+      case DELETE -> List.of(parse(request.getDelete()));
+      case BATCH -> parse(request.getBatch());
+      case OPERATION_NOT_SET ->
+          throw new RequestException(ErrorCode.INVALID_ARGUMENT, "The mutation has no operation");
+    };
+  }
+
+  private static List<MutationStep> parse(MutationBatch batch) {
+    int stepCount = batch.getDeletesCount() + batch.getRenamesCount();
+    if (stepCount == 0 || stepCount > MAX_BATCH_STEPS) {
+      throw new RequestException(
+          stepCount == 0 ? ErrorCode.INVALID_ARGUMENT : ErrorCode.LIMIT_EXCEEDED,
+          "A batch must have 1 to " + MAX_BATCH_STEPS + " operations, not " + stepCount);
+    }
+    List<MutationStep> steps = new ArrayList<>(stepCount);
+    batch.getDeletesList().forEach(delete -> steps.add(parse(delete)));
+    batch.getRenamesList().forEach(rename -> steps.add(parse(rename)));
+    return steps;
+  }
+
+  private static MutationStep parse(CreateFile create) {
+    FileEntry file = create.getFile();
+    if (file.getSerializedSize() > MAX_FILE_ENTRY_BYTES) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A file's attributes take "
+              + file.getSerializedSize()
+              + " bytes; the limit is "
+              + MAX_FILE_ENTRY_BYTES);
+    }
+    if (file.getLength() < 0 || (file.getLength() > 0 && file.getObjectKey().isEmpty())) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "length " + file.getLength() + " does not fit object_key '" + file.getObjectKey() + "'");
+    }
+    return new FileCreation(parseNew(create.getTarget(), false), create);
+  }
+
+  private static MutationStep parse(Rename rename) {
+    return new Move(
+        parseExisting(rename.getSource(), false),
+        parseNew(rename.getDestination(), rename.getOverwrite()),
+        rename.getOverwrite());
+  }
+
+  private static MutationStep parse(Delete delete) {
+    return new Deletion(parseExisting(delete.getTarget(), !delete.getRecursive()), delete);
+  }
+
+  private static MutationInputs.Operand parseExisting(Target target, boolean needsEmptiness) {
+    return new MutationInputs.Operand(
+        parsePath(target), target.getParent(), /* usuallyAbsent= */ false, needsEmptiness);
+  }
+
+  private static MutationInputs.Operand parseNew(Target target, boolean needsEmptiness) {
+    NamespacePath path = parsePath(target);
+    path.checkCreatable();
+    return new MutationInputs.Operand(
+        path, target.getParent(), /* usuallyAbsent= */ true, needsEmptiness);
+  }
+
+  private static NamespacePath parsePath(Target target) {
+    NamespacePath path = NamespacePath.parse(target.getPath());
+    if (path.isRoot()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "The root cannot be created, renamed or deleted");
+    }
+    return path;
+  }
+}

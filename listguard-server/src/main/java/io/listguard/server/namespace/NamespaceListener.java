@@ -1,0 +1,22 @@
+package io.listguard.server.namespace;
+
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.transaction.Transaction;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Adds the reconciler's records to the transaction that causes them. For a file, an implementation
+ * should use only {@link Transaction#getPartition} of its slot, or the write becomes two-phase.
+ */
+public interface NamespaceListener {
+  /**
+   * Makes {@code transaction} conditional on {@code principal} being allowed to commit the staging
+   * object of {@code file}. Fails with {@code LEASE_EXPIRED} or {@code PERMISSION_DENIED}.
+   *
+   * @param timestamp a timestamp at which the implementation may read
+   */
+  CompletableFuture<Void> checkUpload(
+      Transaction transaction, Position position, FileEntry file, String principal, long timestamp);
+
+  void recordChange(Transaction transaction, NamespaceChange change);
+}

@@ -1,0 +1,144 @@
+package io.listguard.server.namespace;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.Index;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Lookups and mutations. Futures fail with a {@link RequestException}. */
+public final class NamespaceService {
+  private static final int MAX_RESOLVE_CONFLICTS = 50;
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
+  private static final Duration MAX_DELAY = Duration.ofMillis(100);
+
+  private final Scheduler scheduler;
+  private final Index index;
+  private final NamespaceListener listener;
+  private final PathResolver paths;
+  private final StoreView storeView;
+  private final Overlay overlay;
+
+  /** {@code store} should retry transient failures for a few seconds. */
+  public NamespaceService(
+      Scheduler scheduler, Index index, ObjectStore store, NamespaceListener listener) {
+    this.scheduler = scheduler;
+    this.index = index;
+    this.listener = listener;
+    this.paths = new PathResolver(index);
+    this.storeView = new StoreView(store);
+    this.overlay = new Overlay(index, paths, storeView, listener);
+  }
+
+  public CompletableFuture<Entry> lookUp(NamespacePath path) {
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> overlay.lookUp(path, timestamp))
+        .thenApply(
+            entry -> entry.orElseThrow(() -> NamespaceErrors.create(ErrorCode.NOT_FOUND, path)));
+  }
+
+  /** Returns a handle for mutations in a directory, after adopting its store-only ancestors. */
+  public CompletableFuture<DirectoryHandle> resolve(NamespacePath path) {
+    return resolve(path, 0);
+  }
+
+  private CompletableFuture<DirectoryHandle> resolve(NamespacePath path, int conflictCount) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                paths
+                    .locate(path, timestamp)
+                    .thenCompose(
+                        location -> {
+                          if (location instanceof Location.Directory found) {
+                            return CompletableFuture.completedFuture(
+                                found.directory().toHandle(timestamp).build());
+                          }
+                          if (location instanceof Location.Unindexed unindexed) {
+                            return Futures.recover(
+                                adoptBoundary(path, unindexed.boundary(), timestamp)
+                                    .thenCompose(unused -> resolve(path, conflictCount)),
+                                ConflictException.class,
+                                conflict -> {
+                                  if (conflictCount == MAX_RESOLVE_CONFLICTS) {
+                                    throw new RequestException(
+                                        ErrorCode.OVERLOADED,
+                                        "Contention on " + path + "; retry later");
+                                  }
+                                  return Futures.backOff(
+                                          scheduler, conflictCount, INITIAL_DELAY, MAX_DELAY)
+                                      .thenCompose(unused -> resolve(path, conflictCount + 1));
+                                });
+                          }
+                          boolean missing =
+                              location instanceof Location.Absent absent && !absent.underFile();
+                          throw NamespaceErrors.create(
+                              missing ? ErrorCode.NOT_FOUND : ErrorCode.NOT_A_DIRECTORY, path);
+                        }));
+  }
+
+  private CompletableFuture<Long> adoptBoundary(
+      NamespacePath path, Position boundary, long timestamp) {
+    var unindexed =
+        new Location.Unindexed(boundary, boundary.parent().getBackingPrefix() + boundary.name());
+    return storeView
+        .lookUp(unindexed.key())
+        .thenCompose(
+            entry -> {
+              if (entry.isPresent() && entry.get().hasDirectory()) {
+                return overlay.adoptNow(
+                    boundary.parent(), Map.of(boundary.name(), entry.get()), timestamp);
+              }
+              return index
+                  .takeTimestamp()
+                  .thenCompose(later -> overlay.isStillUnindexed(path, unindexed, timestamp, later))
+                  .thenApply(
+                      valid -> {
+                        throw valid
+                            ? NamespaceErrors.create(
+                                entry.isEmpty() ? ErrorCode.NOT_FOUND : ErrorCode.NOT_A_DIRECTORY,
+                                path)
+                            : new ConflictException("A name was written after the observation");
+                      });
+            });
+  }
+
+  /** Applies a mutation at most once. {@code principal} names the authenticated caller. */
+  public CompletableFuture<MutationResponse> mutate(MutationRequest request, String principal) {
+    Supplier<CompletableFuture<MutationResponse>> call =
+        () -> new MutationCall(scheduler, this, listener, request, principal).run();
+    // Planning a batch can take too long for a network thread.
+    return request.hasBatch()
+        ? CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, scheduler)
+        : Futures.call(call);
+  }
+
+  public Index getIndex() {
+    return index;
+  }
+
+  public PathResolver getPaths() {
+    return paths;
+  }
+
+  public StoreView getStoreView() {
+    return storeView;
+  }
+
+  public Overlay getOverlay() {
+    return overlay;
+  }
+}

@@ -1,0 +1,207 @@
+package io.listguard.server.namespace;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Combines the index with the store for names in merged directories.
+ *
+ * <p>Invariant, the observation rule: what the store showed between timestamps T0 and T counts for
+ * a name only if that name's slot held nothing at any time from T0 to T, in the same directory,
+ * which is still merged at T. Otherwise a tombstone that is pruned between the two reads would let
+ * a deleted file back in.
+ */
+public final class Overlay {
+  private static final int EMPTINESS_PAGE_SIZE = 32;
+
+  private final Index index;
+  private final PathResolver paths;
+  private final StoreView store;
+  private final NamespaceListener listener;
+
+  Overlay(Index index, PathResolver paths, StoreView store, NamespaceListener listener) {
+    this.index = index;
+    this.paths = paths;
+    this.store = store;
+    this.listener = listener;
+  }
+
+  /** Returns the entry at {@code path} as of {@code timestamp} or, if it is unindexed, later. */
+  public CompletableFuture<Optional<Entry>> lookUp(NamespacePath path, long timestamp) {
+    return paths
+        .locate(path, timestamp)
+        .thenCompose(
+            location -> {
+              if (location instanceof Location.Unindexed unindexed) {
+                return store
+                    .lookUp(unindexed.key())
+                    .thenCompose(
+                        observed ->
+                            index
+                                .takeTimestamp()
+                                .thenCompose(
+                                    later ->
+                                        isStillUnindexed(path, unindexed, timestamp, later)
+                                            .thenCompose(
+                                                valid ->
+                                                    valid
+                                                        ? CompletableFuture.completedFuture(
+                                                            observed)
+                                                        : lookUp(path, later))));
+              }
+              Entry entry = null;
+              if (location instanceof Location.Directory found) {
+                entry = found.directory().entry();
+              } else if (location instanceof Location.File found) {
+                entry = found.slot().getEntry();
+              }
+              return CompletableFuture.completedFuture(Optional.ofNullable(entry));
+            });
+  }
+
+  /**
+   * Returns whether what the store showed at or under {@code unindexed}, which was the location of
+   * {@code path} at {@code since}, counts at {@code timestamp}.
+   */
+  public CompletableFuture<Boolean> isStillUnindexed(
+      NamespacePath path, Location.Unindexed unindexed, long since, long timestamp) {
+    SlotKey boundary = unindexed.boundary().toSlotKey();
+    return paths
+        .locate(path, timestamp)
+        .thenCompose(
+            location -> {
+              if (!(location instanceof Location.Unindexed now
+                  && now.boundary().toSlotKey().equals(boundary))) {
+                return CompletableFuture.completedFuture(false);
+              }
+              return hasNoChanges(
+                  index
+                      .getDirectories()
+                      .getSlots(
+                          boundary.directoryId(), List.of(boundary.name()), since, timestamp));
+            });
+  }
+
+  private static CompletableFuture<Boolean> hasNoChanges(CompletableFuture<DirectoryRead> read) {
+    return Futures.recover(
+        read.thenApply(result -> result.changes().isEmpty()),
+        RequestException.class,
+        failure -> {
+          if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+            throw failure;
+          }
+          return CompletableFuture.completedFuture(false);
+        });
+  }
+
+  /**
+   * Adds entries to {@code transaction} for {@code children}, which the store showed after {@code
+   * since}. The transaction conflicts if the observation rule fails for any of them.
+   */
+  public CompletableFuture<Void> adopt(
+      Transaction transaction, long directoryId, Map<String, Entry> children, long since) {
+    int directoryCount = (int) children.values().stream().filter(Entry::hasDirectory).count();
+    return index
+        .allocateNumbers(directoryCount)
+        .thenAccept(
+            firstNumber -> {
+              long number = firstNumber;
+              for (Map.Entry<String, Entry> child : children.entrySet()) {
+                var slot = new SlotKey(directoryId, child.getKey());
+                Entry entry = child.getValue();
+                if (entry.hasDirectory()) {
+                  long id =
+                      DirectoryIds.create(
+                          number++, /* backed= */ true, transaction.getPartition(slot));
+                  entry =
+                      entry.toBuilder()
+                          .setDirectory(entry.getDirectory().toBuilder().setDirectoryId(id))
+                          .build();
+                  PathResolver.putLink(transaction, id, slot);
+                }
+                transaction.requireMerged(slot, true);
+                transaction.requireEmptySince(slot, since);
+                transaction.putEntry(slot, entry);
+                listener.recordChange(transaction, new NamespaceChange.Adopted(slot, entry));
+              }
+            });
+  }
+
+  /** Adopts {@code children} of a directory resolved at {@code since}, in their own transaction. */
+  CompletableFuture<Long> adoptNow(
+      IndexedDirectory directory, Map<String, Entry> children, long since) {
+    Transaction transaction = index.beginTransaction();
+    transaction.requireUnmoved(directory.pathIds(), since);
+    return adopt(transaction, directory.getId(), children, since)
+        .thenCompose(unused -> transaction.commit());
+  }
+
+  /**
+   * Returns whether the directory was empty at {@code timestamp}. Fails with a {@link
+   * ConflictException} if a merged directory changed while the store was read.
+   */
+  public CompletableFuture<Boolean> isEmpty(DirectoryEntry directory, long timestamp) {
+    var occupied = new AtomicBoolean();
+    var merged = new AtomicBoolean();
+    return index
+        .getDirectories()
+        .scan(
+            directory.getDirectoryId(),
+            /* tombstones= */ false,
+            EMPTINESS_PAGE_SIZE,
+            timestamp,
+            page -> {
+              merged.set(page.merged());
+              occupied.set(!page.slots().isEmpty());
+              return !occupied.get();
+            })
+        .thenCompose(
+            unused ->
+                occupied.get() || !merged.get()
+                    ? CompletableFuture.completedFuture(!occupied.get())
+                    : isEmptyInStore(directory, timestamp));
+  }
+
+  private CompletableFuture<Boolean> isEmptyInStore(DirectoryEntry directory, long timestamp) {
+    long id = directory.getDirectoryId();
+    var empty = new AtomicBoolean(true);
+    return store
+        .listChildren(
+            directory.getBackingPrefix(),
+            children ->
+                index
+                    .getDirectories()
+                    .getSlots(id, children.keySet(), timestamp, timestamp)
+                    .thenApply(
+                        read -> {
+                          empty.set(
+                              read.slots().stream()
+                                  .allMatch(named -> named.getSlot().hasTombstone()));
+                          return empty.get();
+                        }))
+        .thenCompose(unused -> index.takeTimestamp())
+        .thenCompose(later -> hasNoChanges(index.getDirectories().getChanges(id, timestamp, later)))
+        .thenApply(
+            unchanged -> {
+              if (!unchanged) {
+                throw new ConflictException("The directory has changed");
+              }
+              return empty.get();
+            });
+  }
+}

@@ -1,0 +1,15 @@
+package io.listguard.server.namespace;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.transaction.SlotKey;
+
+/** A name in a resolved directory. */
+public record Position(IndexedDirectory parent, String name) {
+  public SlotKey toSlotKey() {
+    return new SlotKey(parent.getId(), name);
+  }
+
+  public NamespacePath toPath() {
+    return parent.path().resolve(name);
+  }
+}

@@ -1,0 +1,186 @@
+package io.listguard.server.namespace;
+
+import com.google.common.base.Utf8;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Interprets store keys as files and directories. A common prefix or a marker is a directory, a
+ * directory hides an object of the same name, and a key that is no valid name is not shown. The
+ * answers lag, so callers apply the observation rule.
+ */
+public final class StoreView {
+  private static final int LOOKUP_PAGE_SIZE = 32;
+
+  private final ObjectStore store;
+
+  StoreView(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Returns the children of {@code prefix} that one page of its delimited listing shows. */
+  public static Map<String, Entry> getChildren(String prefix, ListPage page) {
+    Map<String, Entry> children = new LinkedHashMap<>();
+    for (ObjectSummary object : page.objects()) {
+      String name = object.key().substring(prefix.length());
+      if (name.endsWith(DirectoryMarkers.LEGACY_SUFFIX)) {
+        String directoryName =
+            name.substring(0, name.length() - DirectoryMarkers.LEGACY_SUFFIX.length());
+        children.put(directoryName, toDirectory(prefix + directoryName));
+      } else {
+        children.put(name, toFile(object, ObjectMetadata.EMPTY));
+      }
+    }
+    for (String commonPrefix : page.commonPrefixes()) {
+      String key = commonPrefix.substring(0, commonPrefix.length() - 1);
+      children.put(key.substring(prefix.length()), toDirectory(key));
+    }
+    children
+        .keySet()
+        .removeIf(
+            name ->
+                !NamespacePath.isValidName(name)
+                    || (prefix.isEmpty() && name.equals(NamespacePath.RESERVED_NAME)));
+    return children;
+  }
+
+  /**
+   * Passes the children on each page to {@code visitor} until it returns false. A later page may
+   * repeat a name as a directory, which then replaces the earlier entry.
+   */
+  public CompletableFuture<Void> listChildren(
+      String prefix, Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
+    return listPages(
+        ListRequest.ofDirectory(prefix), page -> visitor.apply(getChildren(prefix, page)));
+  }
+
+  /** Looks a key up by LIST, because the store may cache the 404 of a HEAD. */
+  public CompletableFuture<Optional<Entry>> lookUp(String key) {
+    String prefix = key.substring(0, key.lastIndexOf('/') + 1);
+    return listPage(ListRequest.ofDirectory(key).withMaxKeys(LOOKUP_PAGE_SIZE))
+        .thenCompose(
+            page -> {
+              Entry entry = getChildren(prefix, page).get(key.substring(prefix.length()));
+              if (page.nextContinuationToken() != null && (entry == null || entry.hasFile())) {
+                return lookUpEachForm(key);
+              }
+              return entry != null && entry.hasFile()
+                  ? addMetadata(entry)
+                  : CompletableFuture.completedFuture(Optional.ofNullable(entry));
+            });
+  }
+
+  private CompletableFuture<Optional<Entry>> lookUpEachForm(String key) {
+    String legacyMarker = key + DirectoryMarkers.LEGACY_SUFFIX;
+    return Futures.mapAll(List.of(key + "/", legacyMarker, key), this::findFirst)
+        .thenCompose(
+            found -> {
+              if (found.get(0).isPresent()
+                  || found.get(1).filter(object -> object.key().equals(legacyMarker)).isPresent()) {
+                return CompletableFuture.completedFuture(Optional.of(toDirectory(key)));
+              }
+              return found
+                  .get(2)
+                  .filter(
+                      object ->
+                          object.key().equals(key) && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX))
+                  .map(object -> addMetadata(toFile(object, ObjectMetadata.EMPTY)))
+                  .orElse(CompletableFuture.completedFuture(Optional.empty()));
+            });
+  }
+
+  private CompletableFuture<Optional<ObjectSummary>> findFirst(String prefix) {
+    List<ObjectSummary> objects = new ArrayList<>();
+    return listPages(
+            ListRequest.ofPrefix(prefix).withMaxKeys(1),
+            page -> CompletableFuture.completedFuture(!objects.addAll(page.objects())))
+        .thenApply(unused -> objects.stream().findFirst());
+  }
+
+  private CompletableFuture<Optional<Entry>> addMetadata(Entry listed) {
+    return store
+        .headObject(listed.getFile().getObjectKey())
+        .handle(
+            (head, failure) -> {
+              if (failure != null
+                  && !ObjectStoreException.hasKind(failure, ObjectStoreException.Kind.NOT_FOUND)) {
+                throw toRequestException(failure);
+              }
+              return Optional.of(
+                  failure == null ? toFile(head.summary(), head.metadata()) : listed);
+            });
+  }
+
+  private CompletableFuture<Void> listPages(
+      ListRequest first, Function<ListPage, CompletableFuture<Boolean>> visitor) {
+    Deque<ListRequest> next = new ArrayDeque<>(List.of(first));
+    return Futures.repeatWhile(
+        () ->
+            listPage(next.remove())
+                .thenCompose(
+                    page -> {
+                      next.add(first.withContinuationToken(page.nextContinuationToken()));
+                      return visitor
+                          .apply(page)
+                          .thenApply(more -> more && page.nextContinuationToken() != null);
+                    }));
+  }
+
+  private CompletableFuture<ListPage> listPage(ListRequest request) {
+    if (Utf8.encodedLength(request.prefix()) > ObjectStore.MAX_KEY_BYTES) {
+      return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
+    }
+    return store
+        .listObjects(request)
+        .exceptionally(
+            failure -> {
+              throw toRequestException(failure);
+            });
+  }
+
+  private static RequestException toRequestException(Throwable failure) {
+    return new RequestException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "The object store failed: " + Futures.unwrap(failure).getMessage());
+  }
+
+  private static Entry toDirectory(String key) {
+    return Entry.newBuilder()
+        .setDirectory(DirectoryEntry.newBuilder().setBackingPrefix(key + "/"))
+        .build();
+  }
+
+  private static Entry toFile(ObjectSummary object, ObjectMetadata metadata) {
+    return Entry.newBuilder()
+        .setModificationTimeMillis(object.lastModified().toEpochMilli())
+        .setFile(
+            FileEntry.newBuilder()
+                .setLength(object.size())
+                .setEtag(object.etag())
+                .setObjectKey(object.key())
+                .setContentType(metadata.contentType())
+                .putAllUserMetadata(metadata.userMetadata()))
+        .build();
+  }
+}

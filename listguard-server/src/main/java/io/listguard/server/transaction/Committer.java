@@ -1,0 +1,130 @@
+package io.listguard.server.transaction;
+
+import com.google.common.collect.Lists;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.server.transaction.proto.Commit;
+import io.listguard.server.transaction.proto.Conflict;
+import io.listguard.server.transaction.proto.DirectWrite;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.PeerResponse;
+import io.listguard.server.transaction.proto.RowUpdate;
+import io.listguard.server.transaction.proto.ShardUpdate;
+import io.listguard.server.transaction.proto.SlotUpdate;
+import io.listguard.server.transaction.proto.TransactionId;
+import io.listguard.server.transaction.proto.Update;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Commits updates: directly if they are one chunk of one partition, and otherwise in two phases.
+ */
+final class Committer {
+  private static final int MAX_CHUNK_WEIGHT = 1024;
+
+  private final Scheduler scheduler;
+  private final SequencerClient sequencer;
+  private final PartitionClient partitions;
+  private final TimestampSource timestamps;
+  private final LayoutCache layouts;
+
+  Committer(
+      Scheduler scheduler,
+      SequencerClient sequencer,
+      PartitionClient partitions,
+      TimestampSource timestamps,
+      LayoutCache layouts) {
+    this.scheduler = scheduler;
+    this.sequencer = sequencer;
+    this.partitions = partitions;
+    this.timestamps = timestamps;
+    this.layouts = layouts;
+  }
+
+  TwoPhaseCommit beginTwoPhase(boolean background) {
+    var id =
+        TransactionId.newBuilder()
+            .setStartTimestamp(timestamps.getLatestTimestamp())
+            .setRandom(scheduler.getRandom().nextLong());
+    return new TwoPhaseCommit(sequencer, partitions, id.build(), background);
+  }
+
+  CompletableFuture<Long> commit(
+      Map<Integer, Update> updates, Commit.Builder commit, boolean background) {
+    return Futures.recover(
+        send(updates, commit, background),
+        ConflictException.class,
+        failure -> {
+          Conflict conflict = failure.getConflict();
+          if (conflict.hasHeader()) {
+            layouts.update(conflict.getDirectoryId(), conflict.getHeader());
+          }
+          throw failure;
+        });
+  }
+
+  private CompletableFuture<Long> send(
+      Map<Integer, Update> updates, Commit.Builder commit, boolean background) {
+    long weight = 0;
+    for (Update update : updates.values()) {
+      weight += PartitionCommand.getWeight(update);
+    }
+    // A move must pass through the sequencer, which announces it to every node.
+    if (updates.size() == 1
+        && weight <= AdmissionQueue.MAX_BATCH_WEIGHT
+        && commit.getMovedDirectoryIdsCount() == 0) {
+      Map.Entry<Integer, Update> only = updates.entrySet().iterator().next();
+      var write =
+          DirectWrite.newBuilder()
+              .setUpdate(only.getValue())
+              .addAllPathChecks(commit.getPathChecksList());
+      return partitions
+          .write(
+              only.getKey(),
+              PartitionRequest.newBuilder().setBackground(background).setWrite(write))
+          .thenApply(PeerResponse::getTimestamp);
+    }
+    TwoPhaseCommit transaction = beginTwoPhase(background);
+    return transaction.commitAfter(transaction.prepare(splitIntoChunks(updates), weight), commit);
+  }
+
+  static Map<Integer, List<Update>> splitIntoChunks(Map<Integer, Update> updates) {
+    Map<Integer, List<Update>> chunks = new TreeMap<>();
+    updates.forEach((partition, update) -> chunks.put(partition, splitIntoChunks(update)));
+    return chunks;
+  }
+
+  private static List<Update> splitIntoChunks(Update update) {
+    if (PartitionCommand.getWeight(update) <= MAX_CHUNK_WEIGHT) {
+      return List.of(update);
+    }
+    List<Update> pieces = new ArrayList<>();
+    for (ShardUpdate shard : update.getShardsList()) {
+      ShardUpdate withoutSlots = shard.toBuilder().clearSlots().build();
+      if (shard.getSlotsCount() == 0) {
+        pieces.add(Update.newBuilder().addShards(shard).build());
+      }
+      for (List<SlotUpdate> slots : Lists.partition(shard.getSlotsList(), MAX_CHUNK_WEIGHT)) {
+        pieces.add(
+            Update.newBuilder().addShards(withoutSlots.toBuilder().addAllSlots(slots)).build());
+      }
+    }
+    for (List<RowUpdate> rows : Lists.partition(update.getRowsList(), MAX_CHUNK_WEIGHT)) {
+      pieces.add(Update.newBuilder().addAllRows(rows).build());
+    }
+    List<Update.Builder> chunks = new ArrayList<>();
+    int weight = MAX_CHUNK_WEIGHT;
+    for (Update piece : pieces) {
+      if (weight >= MAX_CHUNK_WEIGHT) {
+        chunks.add(Update.newBuilder());
+        weight = 0;
+      }
+      chunks.get(chunks.size() - 1).mergeFrom(piece);
+      weight += PartitionCommand.getWeight(piece);
+    }
+    return chunks.stream().map(Update.Builder::build).toList();
+  }
+}

@@ -1,0 +1,25 @@
+package io.listguard.server.transaction;
+
+import io.listguard.server.transaction.proto.Conflict;
+
+/** A condition, lock or path check stopped a transaction. Nothing was applied; read and retry. */
+public final class ConflictException extends RuntimeException {
+  private final Conflict conflict;
+
+  public ConflictException(String reason) {
+    this(Conflict.newBuilder().setReason(reason).build());
+  }
+
+  ConflictException(Conflict conflict) {
+    super(
+        conflict.getReason(),
+        null,
+        /* enableSuppression= */ false,
+        /* writableStackTrace= */ false);
+    this.conflict = conflict;
+  }
+
+  Conflict getConflict() {
+    return conflict;
+  }
+}

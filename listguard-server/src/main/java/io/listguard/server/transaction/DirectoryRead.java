@@ -1,0 +1,25 @@
+package io.listguard.server.transaction;
+
+import io.listguard.server.transaction.proto.NamedSlot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the queried shards of a directory held at one timestamp.
+ *
+ * @param merged whether the store's listing counts for names whose slot holds nothing
+ * @param version a timestamp, at most the read's, after which none of these shards changed up to
+ *     the read's
+ * @param slotCount the current number of entries and tombstones in these shards, as an estimate
+ * @param slots the selected slots, sorted by the UTF-8 bytes of their names
+ * @param changes each name written after {@code changedSince}, with its slot as of the read
+ * @param resumeAfter the {@code startAfter} of a scan's next page, or null after the last page. A
+ *     page that is not the last may be empty.
+ */
+public record DirectoryRead(
+    boolean merged,
+    long version,
+    long slotCount,
+    List<NamedSlot> slots,
+    List<NamedSlot> changes,
+    @Nullable String resumeAfter) {}

@@ -1,0 +1,200 @@
+package io.listguard.server.transaction;
+
+import com.google.common.collect.Lists;
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.PeerResponse;
+import io.listguard.server.transaction.proto.ShardHeader;
+import io.listguard.server.transaction.proto.ShardQuery;
+import io.listguard.server.transaction.proto.ShardResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Snapshot reads of a directory's slots across its shards.
+ *
+ * <p>A read fails with {@code SNAPSHOT_EXPIRED} if its timestamp is below the history horizon, or
+ * if the changes after {@code changedSince} are unavailable: expired, too many, or spanning a
+ * split. A directory that has not changed accepts a {@code changedSince} of any age.
+ */
+public final class DirectoryReader {
+  private static final int MAX_SLOTS_PER_QUERY = 2048;
+  private static final int MAX_LAYOUT_CORRECTIONS = 3;
+  private static final Comparator<NamedSlot> NAME_ORDER =
+      (left, right) -> Rows.compareText(left.getName(), right.getName());
+
+  private record ShardCall(int partition, ShardQuery.Builder query) {}
+
+  private final PartitionClient partitions;
+  private final LayoutCache layouts;
+
+  DirectoryReader(PartitionClient partitions, LayoutCache layouts) {
+    this.partitions = partitions;
+    this.layouts = layouts;
+  }
+
+  /** Reads the slots of one or more names, empty ones included, and which of them changed. */
+  public CompletableFuture<DirectoryRead> getSlots(
+      long directoryId, Collection<String> names, long changedSince, long timestamp) {
+    return read(
+        directoryId,
+        timestamp,
+        0,
+        layout -> {
+          Map<Integer, List<String>> namesByPartition = new TreeMap<>();
+          for (String name : names) {
+            namesByPartition
+                .computeIfAbsent(layout.getPartition(name), unused -> new ArrayList<>())
+                .add(name);
+          }
+          List<ShardCall> calls = new ArrayList<>();
+          namesByPartition.forEach(
+              (partition, shardNames) -> {
+                for (List<String> page : Lists.partition(shardNames, MAX_SLOTS_PER_QUERY)) {
+                  var get = ShardQuery.Names.newBuilder().addAllNames(page);
+                  calls.add(
+                      new ShardCall(
+                          partition,
+                          ShardQuery.newBuilder().setChangedSince(changedSince).setGet(get)));
+                }
+              });
+          if (calls.isEmpty()) {
+            calls.add(new ShardCall(layout.getShardPartition(0), ShardQuery.newBuilder()));
+          }
+          return calls;
+        });
+  }
+
+  /** Reads every change after {@code changedSince}. With no change it reads one row per shard. */
+  public CompletableFuture<DirectoryRead> getChanges(
+      long directoryId, long changedSince, long timestamp) {
+    return readEveryShard(
+        directoryId, timestamp, ShardQuery.newBuilder().setChangedSince(changedSince).build());
+  }
+
+  /**
+   * Reads about {@code limit} entries, or tombstones, after {@code startAfter} (empty at first).
+   */
+  public CompletableFuture<DirectoryRead> scanPage(
+      long directoryId, boolean tombstones, String startAfter, int limit, long timestamp) {
+    return read(
+        directoryId,
+        timestamp,
+        0,
+        layout -> {
+          int shardLimit = Math.min(MAX_SLOTS_PER_QUERY, Math.max(1, limit / layout.shardCount()));
+          var scan =
+              ShardQuery.Scan.newBuilder()
+                  .setTombstones(tombstones)
+                  .setStartAfter(startAfter)
+                  .setLimit(shardLimit);
+          return planEveryShard(layout, ShardQuery.newBuilder().setScan(scan).build());
+        });
+  }
+
+  /** Passes successive pages to {@code visitor} until it returns false or the scan ends. */
+  public CompletableFuture<Void> scan(
+      long directoryId,
+      boolean tombstones,
+      int pageSize,
+      long timestamp,
+      Predicate<DirectoryRead> visitor) {
+    var startAfter = new StringBuilder();
+    return Futures.repeatWhile(
+        () ->
+            scanPage(directoryId, tombstones, startAfter.toString(), pageSize, timestamp)
+                .thenApply(
+                    page -> {
+                      String resumeAfter = page.resumeAfter();
+                      if (!visitor.test(page) || resumeAfter == null) {
+                        return false;
+                      }
+                      startAfter.replace(0, startAfter.length(), resumeAfter);
+                      return true;
+                    }));
+  }
+
+  CompletableFuture<DirectoryRead> readEveryShard(
+      long directoryId, long timestamp, ShardQuery query) {
+    return read(directoryId, timestamp, 0, layout -> planEveryShard(layout, query));
+  }
+
+  private static List<ShardCall> planEveryShard(Layout layout, ShardQuery query) {
+    return Lists.transform(
+        layout.getPartitions(), partition -> new ShardCall(partition, query.toBuilder()));
+  }
+
+  private CompletableFuture<DirectoryRead> read(
+      long directoryId,
+      long timestamp,
+      int correctionCount,
+      Function<Layout, List<ShardCall>> planner) {
+    Layout layout = layouts.get(directoryId).rewindTo(timestamp);
+    return Futures.mapAll(
+            planner.apply(layout),
+            call -> {
+              var query = call.query().setDirectoryId(directoryId).setEpoch(layout.epoch());
+              return partitions.read(
+                  call.partition(), timestamp, PartitionRequest.newBuilder().setReadShard(query));
+            })
+        .thenCompose(
+            responses -> {
+              for (PeerResponse response : responses) {
+                ShardHeader header = response.getShard().getHeader();
+                if (ShardRows.getEpoch(header, timestamp) != layout.epoch()) {
+                  // Shards disagree for longer only while the headers of a dropped directory
+                  // expire.
+                  if (correctionCount == MAX_LAYOUT_CORRECTIONS) {
+                    throw new RequestException(
+                        ErrorCode.UNAVAILABLE,
+                        "The shards of directory " + directoryId + " disagree on its epoch");
+                  }
+                  layouts.update(directoryId, header);
+                  return read(directoryId, timestamp, correctionCount + 1, planner);
+                }
+              }
+              return CompletableFuture.completedFuture(
+                  combine(
+                      directoryId, timestamp, Lists.transform(responses, PeerResponse::getShard)));
+            });
+  }
+
+  private static DirectoryRead combine(
+      long directoryId, long timestamp, List<ShardResult> results) {
+    long lastChange = 0;
+    long slotCount = 0;
+    String resumeAfter = null;
+    List<NamedSlot> slots = new ArrayList<>();
+    List<NamedSlot> changes = new ArrayList<>();
+    for (ShardResult result : results) {
+      lastChange = Math.max(lastChange, result.getHeader().getLastChangeTimestamp());
+      slotCount += result.getHeader().getSlotCount();
+      slots.addAll(result.getSlotsList());
+      changes.addAll(result.getChangesList());
+      String shardEnd = result.getResumeAfter();
+      if (!shardEnd.isEmpty()
+          && (resumeAfter == null || Rows.compareText(shardEnd, resumeAfter) < 0)) {
+        resumeAfter = shardEnd;
+      }
+    }
+    slots.sort(NAME_ORDER);
+    while (resumeAfter != null
+        && !slots.isEmpty()
+        && Rows.compareText(slots.get(slots.size() - 1).getName(), resumeAfter) > 0) {
+      slots.remove(slots.size() - 1);
+    }
+    boolean merged = ShardRows.isMerged(directoryId, results.get(0).getHeader(), timestamp);
+    return new DirectoryRead(
+        merged, Math.min(lastChange, timestamp), slotCount, slots, changes, resumeAfter);
+  }
+}

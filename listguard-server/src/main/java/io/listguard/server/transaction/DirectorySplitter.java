@@ -1,0 +1,153 @@
+package io.listguard.server.transaction;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.server.transaction.proto.Commit;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.ShardQuery;
+import io.listguard.server.transaction.proto.ShardUpdate;
+import io.listguard.server.transaction.proto.Slot;
+import io.listguard.server.transaction.proto.SlotUpdate;
+import io.listguard.server.transaction.proto.TransactionId;
+import io.listguard.server.transaction.proto.Update;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Splits a directory by name hash, in one transaction, while it is in use.
+ *
+ * <p>Invariant: the slots that are moved are the shard's final content. The split locks the shard,
+ * which stops new writers, waits until the earlier lock holders are resolved, and only then takes
+ * the timestamp at which it reads. Old versions stay in shard 0, which serves reads from before the
+ * split.
+ */
+final class DirectorySplitter {
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(3);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final TransactionConfig config;
+  private final TimestampSource timestamps;
+  private final Committer committer;
+  private final DirectoryReader reader;
+  private final int shardCount;
+  private final Set<Long> activeDirectoryIds = ConcurrentHashMap.newKeySet();
+
+  DirectorySplitter(
+      Scheduler scheduler,
+      TransactionConfig config,
+      TimestampSource timestamps,
+      Committer committer,
+      DirectoryReader reader) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.timestamps = timestamps;
+    this.committer = committer;
+    this.reader = reader;
+    this.shardCount = Math.min(config.splitFanOut(), config.partitionCount());
+  }
+
+  int getThreshold() {
+    return config.splitThreshold();
+  }
+
+  /** Starts a split unless one is running. After a failure, the next write requests it again. */
+  void requestSplit(long directoryId) {
+    if (shardCount > 1 && activeDirectoryIds.add(directoryId)) {
+      Periodic.ignoreResult(
+          Futures.call(() -> split(directoryId))
+              .whenComplete((timestamp, failure) -> activeDirectoryIds.remove(directoryId)));
+    }
+  }
+
+  private CompletableFuture<Long> split(long directoryId) {
+    var target = new Layout(directoryId, shardCount, 0, config.partitionCount());
+    TwoPhaseCommit transaction = committer.beginTwoPhase(/* background= */ false);
+    Update lock = Update.newBuilder().addShards(newShardUpdate(directoryId)).build();
+    long weight = 4L * config.splitThreshold();
+    CompletableFuture<?> prepared =
+        transaction
+            .prepare(Map.of(target.getShardPartition(0), List.of(lock)), weight)
+            .thenCompose(
+                unused -> awaitSoleLock(directoryId, transaction.getId(), scheduler.nanoTime()))
+            .thenCompose(unused -> timestamps.takeTimestamp())
+            .thenCompose(timestamp -> planMoves(target, timestamp))
+            .thenCompose(
+                updates ->
+                    transaction.prepare(
+                        Committer.splitIntoChunks(updates),
+                        weight
+                            + updates.values().stream()
+                                .mapToLong(PartitionCommand::getWeight)
+                                .sum()));
+    return transaction.commitAfter(prepared, Commit.newBuilder());
+  }
+
+  private CompletableFuture<DirectoryRead> awaitSoleLock(
+      long directoryId, TransactionId id, long startNanos) {
+    return Futures.recover(
+        reader.readEveryShard(
+            directoryId,
+            timestamps.getLatestTimestamp(),
+            ShardQuery.newBuilder().setSoleLockHolder(id).build()),
+        ConflictException.class,
+        conflict -> {
+          if (scheduler.nanoTime() - startNanos > DRAIN_TIMEOUT.toNanos()) {
+            throw conflict;
+          }
+          return scheduler
+              .sleep(DRAIN_POLL_INTERVAL)
+              .thenCompose(unused -> awaitSoleLock(directoryId, id, startNanos));
+        });
+  }
+
+  private CompletableFuture<Map<Integer, Update>> planMoves(Layout target, long timestamp) {
+    long directoryId = target.directoryId();
+    int sourcePartition = target.getShardPartition(0);
+    Map<Integer, ShardUpdate.Builder> shards = new TreeMap<>();
+    Function<Integer, ShardUpdate.Builder> shardIn =
+        partition -> shards.computeIfAbsent(partition, unused -> newShardUpdate(directoryId));
+    Predicate<DirectoryRead> visitor =
+        page -> {
+          for (int partition : target.getPartitions()) {
+            shardIn
+                .apply(partition)
+                .setMarkImported(DirectoryIds.isBacked(directoryId) && !page.merged());
+          }
+          for (NamedSlot slot : page.slots()) {
+            int partition = target.getPartition(slot.getName());
+            if (partition != sourcePartition) {
+              var update = SlotUpdate.newBuilder().setName(slot.getName());
+              shardIn.apply(partition).addSlots(update.setWrite(slot.getSlot()));
+              shardIn.apply(sourcePartition).addSlots(update.setWrite(Slot.getDefaultInstance()));
+            }
+          }
+          return true;
+        };
+    return reader
+        .scan(directoryId, /* tombstones= */ false, Integer.MAX_VALUE, timestamp, visitor)
+        .thenCompose(
+            unused ->
+                reader.scan(
+                    directoryId, /* tombstones= */ true, Integer.MAX_VALUE, timestamp, visitor))
+        .thenApply(
+            unused -> {
+              Map<Integer, Update> updates = new TreeMap<>();
+              shards.forEach(
+                  (partition, shard) ->
+                      updates.put(partition, Update.newBuilder().addShards(shard).build()));
+              return updates;
+            });
+  }
+
+  private ShardUpdate.Builder newShardUpdate(long directoryId) {
+    return ShardUpdate.newBuilder().setDirectoryId(directoryId).setSplitInto(shardCount);
+  }
+}

@@ -1,0 +1,141 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.storage.Row;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.RowQueries;
+import io.listguard.server.transaction.proto.RowQuery;
+import io.listguard.server.transaction.proto.RowResult;
+import io.listguard.server.transaction.proto.SnapshotPin;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The replicated index as any node sees it: timestamps, snapshot reads and transactions.
+ *
+ * <p>It holds directory slots, which are versioned and placed by {@link Layout}, and plain rows,
+ * which keep only their latest value and whose partition the caller chooses. A read's timestamp
+ * must not exceed {@link #getLatestTimestamp}. Calls wait a few seconds for a leader and then fail
+ * with a {@link RequestException}. Futures may complete on network threads.
+ */
+public final class Index {
+  private final TransactionConfig config;
+  private final SequencerClient sequencer;
+  private final TimestampSource timestamps;
+  private final PartitionClient partitions;
+  private final LayoutCache layouts;
+  private final Committer committer;
+  private final DirectoryReader directories;
+  private final NumberAllocator numbers = new NumberAllocator();
+
+  Index(
+      TransactionConfig config,
+      SequencerClient sequencer,
+      TimestampSource timestamps,
+      PartitionClient partitions,
+      LayoutCache layouts,
+      Committer committer) {
+    this.config = config;
+    this.sequencer = sequencer;
+    this.timestamps = timestamps;
+    this.partitions = partitions;
+    this.layouts = layouts;
+    this.committer = committer;
+    this.directories = new DirectoryReader(partitions, layouts);
+  }
+
+  public int getPartitionCount() {
+    return config.partitionCount();
+  }
+
+  /** Returns a timestamp above that of every operation that was acknowledged before this call. */
+  public CompletableFuture<Long> takeTimestamp() {
+    return timestamps.takeTimestamp();
+  }
+
+  /** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
+  public long getLatestTimestamp() {
+    return timestamps.getLatestTimestamp();
+  }
+
+  /** Returns a timestamp of this node that is at least {@code timestamp}, which any node issued. */
+  public CompletableFuture<Long> catchUpTo(long timestamp) {
+    long latest = getLatestTimestamp();
+    if (latest >= timestamp && latest > 0) {
+      return CompletableFuture.completedFuture(latest);
+    }
+    return takeTimestamp()
+        .thenApply(
+            current -> {
+              if (current < timestamp) {
+                throw new RequestException(
+                    ErrorCode.INVALID_ARGUMENT, "timestamp " + timestamp + " has not been issued");
+              }
+              return current;
+            });
+  }
+
+  /**
+   * Returns true only if the directory was not renamed or deleted after {@code since}, up to any
+   * timestamp that this node took before the call. False may also mean "unknown".
+   */
+  public boolean isUnmoved(long directoryId, long since) {
+    return timestamps.getMoves().isUnmoved(directoryId, since);
+  }
+
+  /** Keeps {@code timestamp} readable for {@code duration}, or fails with SNAPSHOT_EXPIRED. */
+  public CompletableFuture<Void> pinSnapshot(long timestamp, Duration duration) {
+    var pin = SnapshotPin.newBuilder().setTimestamp(timestamp).setDurationNanos(duration.toNanos());
+    return sequencer.pinSnapshot(pin.build()).thenRun(() -> {});
+  }
+
+  /**
+   * Returns the first of {@code count} consecutive numbers that are never issued again. May fail
+   * with a {@link ConflictException}.
+   */
+  public CompletableFuture<Long> allocateNumbers(int count) {
+    return numbers.allocate(this, count);
+  }
+
+  public DirectoryReader getDirectories() {
+    return directories;
+  }
+
+  /** Reads rows as of {@code timestamp} or later. Separate queries are not one snapshot. */
+  public CompletableFuture<List<List<Row>>> readRows(
+      int partition, List<RowQuery> queries, long timestamp) {
+    var request =
+        PartitionRequest.newBuilder().setReadRows(RowQueries.newBuilder().addAllQueries(queries));
+    return partitions
+        .read(partition, timestamp, request)
+        .thenApply(
+            response -> response.getRows().getResultsList().stream().map(Index::toRows).toList());
+  }
+
+  private static List<Row> toRows(RowResult result) {
+    return IntStream.range(0, result.getKeysCount())
+        .mapToObj(i -> new Row(result.getKeys(i), result.getValues(i)))
+        .toList();
+  }
+
+  /** Reads one row as of {@code timestamp} or later. */
+  public CompletableFuture<Optional<ByteString>> getRow(
+      int partition, ByteString key, long timestamp) {
+    return readRows(partition, List.of(RowQuery.newBuilder().setStartKey(key).build()), timestamp)
+        .thenApply(results -> results.get(0).stream().map(Row::value).findFirst());
+  }
+
+  public Transaction beginTransaction() {
+    return new Transaction(committer, layouts, /* background= */ false);
+  }
+
+  /** Begins a transaction that uses the share of each partition reserved for background work. */
+  public Transaction beginBackgroundTransaction() {
+    return new Transaction(committer, layouts, /* background= */ true);
+  }
+}

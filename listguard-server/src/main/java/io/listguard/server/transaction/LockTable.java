@@ -1,0 +1,173 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.RowQueries;
+import io.listguard.server.transaction.proto.RowQuery;
+import io.listguard.server.transaction.proto.RowUpdate;
+import io.listguard.server.transaction.proto.ShardQuery;
+import io.listguard.server.transaction.proto.ShardUpdate;
+import io.listguard.server.transaction.proto.SlotUpdate;
+import io.listguard.server.transaction.proto.TransactionId;
+import io.listguard.server.transaction.proto.Update;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The prepared updates of one partition and their locks. Locks are exclusive and never awaited. */
+final class LockTable {
+  private static final class PreparedTransaction {
+    final Map<Integer, Update> chunks = new TreeMap<>();
+    long deadlineNanos;
+  }
+
+  private static final class ShardLocks {
+    /** The number of prepared updates of this shard, by transaction. */
+    final Map<TransactionId, Integer> holders = new LinkedHashMap<>();
+
+    final Set<String> names = new HashSet<>();
+    @Nullable TransactionId exclusiveHolder;
+  }
+
+  private final Map<TransactionId, PreparedTransaction> transactions = new LinkedHashMap<>();
+  private final Map<Long, ShardLocks> shards = new ConcurrentHashMap<>();
+  private final NavigableMap<ByteString, TransactionId> rows =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  private static boolean isExclusive(ShardUpdate update) {
+    return update.hasUnchangedSince()
+        || update.getMarkImported()
+        || update.getDrop()
+        || update.getSplitInto() > 0;
+  }
+
+  /** Throws a {@link ConflictException} if {@code update} needs another transaction's lock. */
+  synchronized void checkAvailable(Update update, @Nullable TransactionId id) {
+    if (transactions.isEmpty()) {
+      return;
+    }
+    for (RowUpdate row : update.getRowsList()) {
+      if (rows.containsKey(row.getKey())) {
+        throw new ConflictException("A row is locked");
+      }
+    }
+    for (ShardUpdate shard : update.getShardsList()) {
+      ShardLocks locks = shards.get(shard.getDirectoryId());
+      if (locks == null) {
+        continue;
+      }
+      boolean needsSoleLock = isExclusive(shard) && shard.getSplitInto() == 0;
+      if ((locks.exclusiveHolder != null && !Objects.equals(locks.exclusiveHolder, id))
+          || (needsSoleLock
+              && locks.holders.keySet().stream().anyMatch(holder -> !Objects.equals(holder, id)))) {
+        throw new ConflictException("A directory is locked");
+      }
+      for (SlotUpdate slot : shard.getSlotsList()) {
+        if (locks.names.contains(slot.getName())) {
+          throw new ConflictException("A name is locked");
+        }
+      }
+    }
+  }
+
+  synchronized void lock(Prepare prepare, long nowNanos) {
+    TransactionId id = prepare.getTransactionId();
+    PreparedTransaction transaction =
+        transactions.computeIfAbsent(id, unused -> new PreparedTransaction());
+    transaction.chunks.put(prepare.getChunkIndex(), prepare.getUpdate());
+    transaction.deadlineNanos =
+        nowNanos + TimeUnit.MILLISECONDS.toNanos(prepare.getTimeoutMillis());
+    prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey(), id));
+    for (ShardUpdate shard : prepare.getUpdate().getShardsList()) {
+      ShardLocks locks = shards.computeIfAbsent(shard.getDirectoryId(), unused -> new ShardLocks());
+      locks.holders.merge(id, 1, Integer::sum);
+      shard.getSlotsList().forEach(slot -> locks.names.add(slot.getName()));
+      if (isExclusive(shard)) {
+        locks.exclusiveHolder = id;
+      }
+    }
+  }
+
+  /** Releases one chunk and returns it, or null if it is not prepared. */
+  synchronized @Nullable Update unlock(TransactionId id, int chunkIndex) {
+    PreparedTransaction transaction = transactions.get(id);
+    Update update = transaction == null ? null : transaction.chunks.remove(chunkIndex);
+    if (transaction == null || update == null) {
+      return null;
+    }
+    if (transaction.chunks.isEmpty()) {
+      transactions.remove(id);
+    }
+    update.getRowsList().forEach(row -> rows.remove(row.getKey()));
+    for (ShardUpdate shard : update.getShardsList()) {
+      ShardLocks locks = Objects.requireNonNull(shards.get(shard.getDirectoryId()));
+      shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));
+      locks.holders.computeIfPresent(id, (unused, count) -> count == 1 ? null : count - 1);
+      if (Objects.equals(id, locks.exclusiveHolder) && !locks.holders.containsKey(id)) {
+        locks.exclusiveHolder = null;
+      }
+      if (locks.holders.isEmpty()) {
+        shards.remove(shard.getDirectoryId());
+      }
+    }
+    return update;
+  }
+
+  synchronized Map<Integer, Update> getChunks(TransactionId id) {
+    PreparedTransaction transaction = transactions.get(id);
+    return transaction == null ? Map.of() : new TreeMap<>(transaction.chunks);
+  }
+
+  /** Returns the transactions whose outcome may affect {@code query}. */
+  List<TransactionId> findHolders(ShardQuery query) {
+    ShardLocks locks = shards.get(query.getDirectoryId());
+    if (locks == null) {
+      return List.of();
+    }
+    synchronized (this) {
+      boolean affected =
+          !query.hasGet()
+              || locks.exclusiveHolder != null
+              || query.getGet().getNamesList().stream().anyMatch(locks.names::contains);
+      return affected ? List.copyOf(locks.holders.keySet()) : List.of();
+    }
+  }
+
+  synchronized List<TransactionId> findHolders(RowQueries queries) {
+    Set<TransactionId> holders = new LinkedHashSet<>();
+    for (RowQuery query : queries.getQueriesList()) {
+      boolean single = query.getEndKey().isEmpty();
+      holders.addAll(
+          rows.subMap(
+                  query.getStartKey(),
+                  true,
+                  single ? query.getStartKey() : query.getEndKey(),
+                  single)
+              .values());
+    }
+    return List.copyOf(holders);
+  }
+
+  synchronized List<TransactionId> findAbandoned(long nowNanos) {
+    return transactions.entrySet().stream()
+        .filter(entry -> nowNanos - entry.getValue().deadlineNanos > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized long getOldestStartTimestamp() {
+    return transactions.keySet().stream()
+        .mapToLong(TransactionId::getStartTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+}

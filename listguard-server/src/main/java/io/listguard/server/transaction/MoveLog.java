@@ -1,0 +1,72 @@
+package io.listguard.server.transaction;
+
+import com.google.common.collect.Lists;
+import io.listguard.server.transaction.proto.DirectoryMove;
+import io.listguard.server.transaction.proto.PathCheck;
+import io.listguard.server.transaction.proto.TimestampGrant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The recent renames and deletes of directories.
+ *
+ * <p>Invariant: the log holds every move after {@code floor} that its owner knows of. A question
+ * that reaches below the floor is answered with "moved", which only costs the caller a new read.
+ */
+final class MoveLog {
+  private static final int CAPACITY = 100_000;
+
+  private final Deque<DirectoryMove> moves = new ArrayDeque<>();
+  private final Map<Long, Long> lastMoveTimestamps = new ConcurrentHashMap<>();
+  private volatile long floor;
+
+  /** Records that moves up to {@code timestamp} may be missing. */
+  synchronized void raiseFloor(long timestamp) {
+    floor = Math.max(floor, timestamp);
+  }
+
+  synchronized void add(DirectoryMove move) {
+    moves.addLast(move);
+    lastMoveTimestamps.put(move.getDirectoryId(), move.getTimestamp());
+    if (moves.size() > CAPACITY) {
+      DirectoryMove oldest = moves.removeFirst();
+      raiseFloor(oldest.getTimestamp());
+      lastMoveTimestamps.remove(oldest.getDirectoryId(), oldest.getTimestamp());
+    }
+  }
+
+  boolean isUnmoved(long directoryId, long since) {
+    // The floor is read last because it is raised before a move is forgotten.
+    return lastMoveTimestamps.getOrDefault(directoryId, 0L) <= since && floor <= since;
+  }
+
+  boolean passes(List<PathCheck> checks) {
+    for (PathCheck check : checks) {
+      for (int i = 0; i < check.getDirectoryIdsCount(); i++) {
+        if (!isUnmoved(check.getDirectoryIds(i), check.getResolvedTimestamp())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Adds the moves after {@code since} to {@code grant}. */
+  synchronized void export(long since, TimestampGrant.Builder grant) {
+    long after = Math.max(since, floor);
+    List<DirectoryMove> newestFirst = new ArrayList<>();
+    for (Iterator<DirectoryMove> iterator = moves.descendingIterator(); iterator.hasNext(); ) {
+      DirectoryMove move = iterator.next();
+      if (move.getTimestamp() <= after) {
+        break;
+      }
+      newestFirst.add(move);
+    }
+    grant.setMovesAfter(after).addAllMoves(Lists.reverse(newestFirst));
+  }
+}

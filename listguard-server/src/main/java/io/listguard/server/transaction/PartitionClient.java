@@ -1,0 +1,70 @@
+package io.listguard.server.transaction;
+
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.PartitionTerm;
+import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.server.transaction.proto.PeerResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the partition leaders that the term registry names. */
+final class PartitionClient {
+  private static final String GROUP_NAME = "a partition";
+
+  private final Scheduler scheduler;
+  private final TransactionConfig config;
+  private final PeerTransport transport;
+  private final TimestampSource timestamps;
+
+  PartitionClient(
+      Scheduler scheduler,
+      TransactionConfig config,
+      PeerTransport transport,
+      TimestampSource timestamps) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.transport = transport;
+    this.timestamps = timestamps;
+  }
+
+  CompletableFuture<PeerResponse> read(
+      int partition, long timestamp, PartitionRequest.Builder request) {
+    if (timestamp > timestamps.getLatestTimestamp()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "timestamp " + timestamp + " is later than any that this node has taken");
+    }
+    request.setReadTimestamp(timestamp);
+    return LeaderCall.read(scheduler, GROUP_NAME, () -> send(partition, request));
+  }
+
+  /**
+   * Delivers a write at most once. A duplicate prepare that arrived after its transaction was
+   * resolved would apply the transaction twice.
+   */
+  CompletableFuture<PeerResponse> write(int partition, PartitionRequest.Builder request) {
+    return LeaderCall.run(
+        scheduler,
+        GROUP_NAME,
+        /* idempotent= */ request.hasResolve(),
+        () -> send(partition, request));
+  }
+
+  private CompletableFuture<PeerResponse> send(int partition, PartitionRequest.Builder request) {
+    PartitionTerm term = timestamps.getTerm(partition);
+    if (term == null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "Partition " + partition + " has not registered a leader");
+    }
+    var envelope =
+        PeerRequest.newBuilder()
+            .setIncarnation(config.incarnation())
+            .setPartition(request.setPartition(partition).setTerm(term.getTerm()))
+            .build();
+    return transport
+        .call(term.getNodeId(), envelope, LeaderCall.ATTEMPT_TIMEOUT)
+        .thenApply(LeaderCall::checkResponse);
+  }
+}

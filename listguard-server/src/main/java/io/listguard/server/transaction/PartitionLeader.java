@@ -1,0 +1,212 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.replication.Leadership;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.PartitionTerm;
+import io.listguard.server.transaction.proto.PeerResponse;
+import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.RowQueries;
+import io.listguard.server.transaction.proto.RowQuery;
+import io.listguard.server.transaction.proto.RowResult;
+import io.listguard.server.transaction.proto.RowResults;
+import io.listguard.server.transaction.proto.ShardQuery;
+import io.listguard.server.transaction.proto.TransactionId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Serves the requests of one partition for one term.
+ *
+ * <p>Invariant: a read at timestamp T sees every write at or below T. No later leader has written
+ * at or below T, because the request's term, taken from the registry after T, is not above this
+ * one. The read waits for the batch in flight and for the resolution of each prepared transaction
+ * that committed by T. It looks at the locks first, because a batch releases locks before it is
+ * applied. Anything prepared or marked later gets a timestamp above T.
+ */
+final class PartitionLeader {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+
+  private final Leadership leadership;
+  private final Scheduler scheduler;
+  private final SequencerClient sequencer;
+  private final TimestampSource timestamps;
+  private final PartitionTerm term;
+  private final LockTable locks = new LockTable();
+  private final PartitionWriter writer;
+  private volatile boolean registered;
+
+  PartitionLeader(
+      Leadership leadership,
+      PartitionTerm term,
+      Scheduler scheduler,
+      SequencerClient sequencer,
+      TimestampSource timestamps,
+      DirectorySplitter splitter) {
+    this.leadership = leadership;
+    this.term = term;
+    this.scheduler = scheduler;
+    this.sequencer = sequencer;
+    this.timestamps = timestamps;
+    this.writer = new PartitionWriter(leadership, scheduler, timestamps, locks, splitter);
+    KeyBuilder preparedKeys = Table.PREPARED.newKey();
+    leadership
+        .getRows()
+        .scan(
+            preparedKeys.build(),
+            preparedKeys.buildPrefixEnd(),
+            row -> {
+              locks.lock(Rows.parse(Prepare.parser(), row.value()), scheduler.nanoTime());
+              return true;
+            });
+  }
+
+  void start() {
+    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance);
+  }
+
+  private CompletableFuture<Void> runMaintenance() {
+    if (!registered) {
+      return sequencer.registerTerm(term).thenRun(() -> registered = true);
+    }
+    long horizon = timestamps.getHorizon();
+    if (horizon > writer.getHorizon()) {
+      Periodic.ignoreResult(writer.advanceHorizon(horizon));
+    }
+    return Futures.mapAll(
+            locks.findAbandoned(scheduler.nanoTime()),
+            id -> sequencer.abort(id).thenCompose(outcome -> writer.resolve(id, outcome)))
+        .thenRun(() -> {});
+  }
+
+  CompletableFuture<PeerResponse> handle(PartitionRequest request) {
+    if (!registered || request.getTerm() > term.getTerm()) {
+      throw new NotLeaderException();
+    }
+    long timestamp = request.getReadTimestamp();
+    return switch (request.getBodyCase()) {
+      case WRITE -> writer.write(request.getWrite(), request.getBackground());
+      case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
+      case RESOLVE ->
+          writer
+              .resolve(request.getResolve().getTransactionId(), request.getResolve().getOutcome())
+              .thenApply(unused -> PeerResponse.getDefaultInstance());
+      case READ_SHARD -> readShard(request.getReadShard(), timestamp);
+      case READ_ROWS -> readRows(request.getReadRows(), timestamp);
+      case GET_OLDEST_TRANSACTION -> {
+        long oldest = locks.getOldestStartTimestamp();
+        yield readAfter(
+            writer.awaitBatch(),
+            false,
+            () -> PeerResponse.newBuilder().setTimestamp(oldest).build());
+      }
+      case BODY_NOT_SET ->
+          throw new RequestException(ErrorCode.INVALID_ARGUMENT, "PartitionRequest has no body");
+    };
+  }
+
+  private CompletableFuture<PeerResponse> readShard(ShardQuery query, long timestamp) {
+    List<TransactionId> holders = locks.findHolders(query);
+    if (query.hasSoleLockHolder()) {
+      if (!holders.equals(List.of(query.getSoleLockHolder()))) {
+        throw new ConflictException("Another transaction has a lock in the shard");
+      }
+      holders = List.of();
+    }
+    return readAfter(
+        awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp)),
+        /* expensive= */ query.hasScan() || query.getGet().getNamesCount() > 1,
+        () ->
+            PeerResponse.newBuilder()
+                .setShard(
+                    ShardReader.read(leadership.getRows(), writer::getHorizon, query, timestamp))
+                .build());
+  }
+
+  private CompletableFuture<PeerResponse> readRows(RowQueries queries, long timestamp) {
+    List<TransactionId> holders = locks.findHolders(queries);
+    return readAfter(
+        awaitCommitted(holders, timestamp, writer.awaitBatch()),
+        /* expensive= */ true,
+        () -> {
+          var results = RowResults.newBuilder();
+          queries.getQueriesList().forEach(query -> results.addResults(runRowQuery(query)));
+          return PeerResponse.newBuilder().setRows(results).build();
+        });
+  }
+
+  private RowResult runRowQuery(RowQuery query) {
+    var result = RowResult.newBuilder();
+    if (query.getEndKey().isEmpty()) {
+      ByteString value = leadership.getRows().get(query.getStartKey());
+      if (value != null) {
+        result.addKeys(query.getStartKey()).addValues(value);
+      }
+    } else {
+      leadership
+          .getRows()
+          .scan(
+              query.getStartKey(),
+              query.getEndKey(),
+              row ->
+                  result.addKeys(row.key()).addValues(row.value()).getKeysCount()
+                      < query.getLimit());
+    }
+    return result.build();
+  }
+
+  /**
+   * Waits for {@code batch} and for those of {@code holders} that committed by {@code timestamp}.
+   */
+  private CompletableFuture<Void> awaitCommitted(
+      List<TransactionId> holders, long timestamp, CompletableFuture<Void> batch) {
+    if (holders.isEmpty()) {
+      return batch;
+    }
+    return Futures.mapAll(
+            holders.stream().filter(id -> id.getStartTimestamp() < timestamp).toList(),
+            id ->
+                sequencer
+                    .getOutcome(id, timestamp)
+                    .thenCompose(
+                        outcome ->
+                            outcome.hasCommitTimestamp()
+                                    && outcome.getCommitTimestamp() <= timestamp
+                                ? writer.resolve(id, outcome)
+                                : CompletableFuture.completedFuture(null)))
+        .thenCompose(unused -> batch);
+  }
+
+  private CompletableFuture<PeerResponse> readAfter(
+      CompletableFuture<Void> barrier, boolean expensive, Supplier<PeerResponse> read) {
+    Function<Void, PeerResponse> checkedRead =
+        unused -> {
+          checkLeadership();
+          PeerResponse response;
+          try {
+            response = read.get();
+          } catch (RuntimeException e) {
+            checkLeadership();
+            throw e;
+          }
+          checkLeadership();
+          return response;
+        };
+    return barrier.isDone() && !expensive
+        ? barrier.thenApply(checkedRead)
+        : barrier.thenApplyAsync(checkedRead, scheduler);
+  }
+
+  private void checkLeadership() {
+    if (leadership.getEnd().isDone()) {
+      throw new NotLeaderException();
+    }
+  }
+}

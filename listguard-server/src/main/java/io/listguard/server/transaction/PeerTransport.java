@@ -1,0 +1,17 @@
+package io.listguard.server.transaction;
+
+import io.listguard.protocol.RequestException;
+import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.server.transaction.proto.PeerResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Delivers a request, at most once, to {@link TransactionService#handle} on another node. */
+public interface PeerTransport {
+  /**
+   * Fails with a {@link RequestException}: {@code UNAVAILABLE} if the request was never sent, and
+   * {@code OUTCOME_UNKNOWN} if it was not answered. A dead or paused peer should be reported well
+   * before {@code timeout}.
+   */
+  CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout);
+}

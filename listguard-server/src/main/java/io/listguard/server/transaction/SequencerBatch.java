@@ -1,0 +1,162 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
+import io.listguard.server.transaction.proto.Commit;
+import io.listguard.server.transaction.proto.DirectoryMove;
+import io.listguard.server.transaction.proto.Outcome;
+import io.listguard.server.transaction.proto.PartitionTerm;
+import io.listguard.server.transaction.proto.PeerResponse;
+import io.listguard.server.transaction.proto.SequencerState;
+import io.listguard.server.transaction.proto.SnapshotPin;
+import io.listguard.server.transaction.proto.TransactionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Evaluates the commands of one sequencer log entry, in order, and collects their writes. */
+final class SequencerBatch {
+  private static final int HORIZON_STEPS_PER_RETENTION = 6;
+
+  private final BufferedRows rows;
+  private final MoveLog appliedMoves;
+  private final MoveLog batchMoves = new MoveLog();
+  private final List<DirectoryMove> moves = new ArrayList<>();
+  private final List<PartitionTerm> terms = new ArrayList<>();
+  private final long baseTimestamp;
+  private final long horizon;
+  private long nextTimestamp;
+  private long oldestPin = Long.MAX_VALUE;
+
+  SequencerBatch(RowReader appliedRows, MoveLog appliedMoves, long baseTimestamp, long horizon) {
+    this.rows = new BufferedRows(appliedRows);
+    this.appliedMoves = appliedMoves;
+    this.baseTimestamp = baseTimestamp;
+    this.horizon = horizon;
+    this.nextTimestamp = baseTimestamp;
+  }
+
+  private static ByteString getOutcomeKey(TransactionId id) {
+    return Table.OUTCOME.newKey().add(id.getStartTimestamp()).add(id.getRandom()).build();
+  }
+
+  static Outcome readOutcome(RowReader rows, TransactionId id) {
+    return Rows.parse(Outcome.parser(), rows.get(getOutcomeKey(id)));
+  }
+
+  PeerResponse commit(Commit commit) {
+    TransactionId id = commit.getTransactionId();
+    Outcome recorded = readOutcome(rows, id);
+    if (isDecided(recorded)) {
+      return PeerResponse.newBuilder().setOutcome(recorded).build();
+    }
+    if (id.getStartTimestamp() < horizon) {
+      return createFailure(
+          ErrorCode.OUTCOME_UNKNOWN, "The transaction is older than the history horizon");
+    }
+    if (!appliedMoves.passes(commit.getPathChecksList())
+        || !batchMoves.passes(commit.getPathChecksList())) {
+      return abort(id);
+    }
+    long timestamp = nextTimestamp++;
+    for (long directoryId : commit.getMovedDirectoryIdsList()) {
+      var move =
+          DirectoryMove.newBuilder().setDirectoryId(directoryId).setTimestamp(timestamp).build();
+      batchMoves.add(move);
+      moves.add(move);
+    }
+    return recordOutcome(id, Outcome.newBuilder().setCommitTimestamp(timestamp).build());
+  }
+
+  PeerResponse abort(TransactionId id) {
+    Outcome recorded = readOutcome(rows, id);
+    return recordOutcome(
+        id, isDecided(recorded) ? recorded : Outcome.newBuilder().setAborted(true).build());
+  }
+
+  private static boolean isDecided(Outcome outcome) {
+    return outcome.hasCommitTimestamp() || outcome.hasAborted();
+  }
+
+  private PeerResponse recordOutcome(TransactionId id, Outcome outcome) {
+    rows.put(getOutcomeKey(id), outcome.toByteString());
+    return PeerResponse.newBuilder().setOutcome(outcome).build();
+  }
+
+  PeerResponse registerTerm(PartitionTerm term) {
+    ByteString key = Table.PARTITION_TERM.newKey().add(term.getPartition()).build();
+    if (term.getTerm() > Rows.parse(PartitionTerm.parser(), rows.get(key)).getTerm()) {
+      rows.put(key, term.toByteString());
+      terms.add(term);
+    }
+    return PeerResponse.getDefaultInstance();
+  }
+
+  PeerResponse pinSnapshot(SnapshotPin pin) {
+    if (pin.getTimestamp() < horizon) {
+      return createFailure(
+          ErrorCode.SNAPSHOT_EXPIRED, "The snapshot is older than the history horizon");
+    }
+    long expiry = baseTimestamp + pin.getDurationNanos();
+    rows.put(
+        Table.SNAPSHOT_PIN.newKey().add(pin.getTimestamp()).add(expiry).build(), ByteString.EMPTY);
+    oldestPin = Math.min(oldestPin, pin.getTimestamp());
+    return PeerResponse.getDefaultInstance();
+  }
+
+  PeerResponse deleteOutcomesBefore(long timestamp) {
+    rows.deleteBelow(Table.OUTCOME, timestamp);
+    return PeerResponse.getDefaultInstance();
+  }
+
+  /** Ends the batch. The horizon moves in steps, so that partitions delete history together. */
+  SequencerState advanceHorizon(Duration retention) {
+    long step = retention.toNanos() / HORIZON_STEPS_PER_RETENTION;
+    long target = baseTimestamp - retention.toNanos();
+    if (target >= horizon + step) {
+      KeyBuilder pinKeys = Table.SNAPSHOT_PIN.newKey();
+      rows.scan(
+          pinKeys.build(),
+          pinKeys.buildPrefixEnd(),
+          row -> {
+            boolean expired = Rows.getNumber(row.key(), 1) < baseTimestamp;
+            if (expired) {
+              rows.delete(row.key());
+            } else {
+              oldestPin = Math.min(oldestPin, Rows.getNumber(row.key(), 0));
+            }
+            return expired;
+          });
+      target = Math.min(target, oldestPin);
+    }
+    return SequencerState.newBuilder()
+        .setBaseTimestamp(baseTimestamp)
+        .setHorizon(target >= horizon + step ? target : horizon)
+        .build();
+  }
+
+  private static PeerResponse createFailure(ErrorCode code, String message) {
+    return PeerResponse.newBuilder()
+        .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
+        .build();
+  }
+
+  long getNextTimestamp() {
+    return nextTimestamp;
+  }
+
+  List<DirectoryMove> getMoves() {
+    return moves;
+  }
+
+  List<PartitionTerm> getTerms() {
+    return terms;
+  }
+
+  RowBatch getWrites() {
+    return rows.getWrites();
+  }
+}

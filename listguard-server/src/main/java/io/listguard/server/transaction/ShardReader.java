@@ -1,0 +1,160 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.storage.RowReader;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.ShardHeader;
+import io.listguard.server.transaction.proto.ShardQuery;
+import io.listguard.server.transaction.proto.ShardResult;
+import io.listguard.server.transaction.proto.Slot;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Answers one query at a timestamp, by reading the current slots and undoing later writes.
+ *
+ * <p>Invariant: slots are read before the header, the header before the history, and the history
+ * before the horizon. Write batches are atomic, so every write seen in a slot is found in the
+ * history, or the horizon shows that its record may be gone.
+ */
+final class ShardReader {
+  /** With more changes than this, a rescan is cheaper than the change list. */
+  private static final int MAX_CHANGE_COUNT = 10_000;
+
+  private final RowReader rows;
+  private final LongSupplier horizon;
+  private final ShardQuery query;
+  private final long directoryId;
+  private final long timestamp;
+  private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private String resumeAfter = "";
+
+  private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
+    this.rows = rows;
+    this.horizon = horizon;
+    this.query = query;
+    this.directoryId = query.getDirectoryId();
+    this.timestamp = timestamp;
+  }
+
+  static ShardResult read(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
+    return new ShardReader(rows, horizon, query, timestamp).buildResult();
+  }
+
+  private ShardResult buildResult() {
+    ShardHeader header = ShardRows.readHeader(rows, directoryId);
+    checkRetained(timestamp);
+    var result = ShardResult.newBuilder().setHeader(header);
+    if (ShardRows.getEpoch(header, timestamp) != query.getEpoch()) {
+      return result.build();
+    }
+    query
+        .getGet()
+        .getNamesList()
+        .forEach(name -> slots.put(name, ShardRows.readSlot(rows, directoryId, name)));
+    if (query.hasScan()) {
+      scanCurrentSlots();
+    }
+    Map<String, Slot> changes = readChangedSlots(header);
+    if (query.hasScan() || query.hasGet() || !changes.isEmpty()) {
+      undoLaterWrites(changes);
+    }
+    slots.forEach(
+        (name, slot) -> {
+          if (query.hasGet()
+              || (query.getScan().getTombstones() ? slot.hasTombstone() : slot.hasEntry())) {
+            result.addSlots(NamedSlot.newBuilder().setName(name).setSlot(slot));
+          }
+        });
+    changes.forEach(
+        (name, slot) -> result.addChanges(NamedSlot.newBuilder().setName(name).setSlot(slot)));
+    return result.setResumeAfter(resumeAfter).build();
+  }
+
+  private void scanCurrentSlots() {
+    ShardQuery.Scan scan = query.getScan();
+    KeyBuilder key = ShardRows.newSlotKey(scan.getTombstones(), directoryId);
+    ByteString endKey = key.buildPrefixEnd();
+    rows.scan(
+        key.add(scan.getStartAfter() + '\0').build(),
+        endKey,
+        row -> {
+          String name = Rows.getText(row.key(), 1);
+          slots.put(name, Rows.parse(Slot.parser(), row.value()));
+          if (slots.size() >= scan.getLimit()) {
+            resumeAfter = name;
+          }
+          return resumeAfter.isEmpty();
+        });
+  }
+
+  private Map<String, Slot> readChangedSlots(ShardHeader header) {
+    Map<String, Slot> changes = new LinkedHashMap<>();
+    long since = query.getChangedSince();
+    if (!query.hasChangedSince() || header.getLastChangeTimestamp() <= since) {
+      return changes;
+    }
+    checkRetained(since);
+    if (since < query.getEpoch()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, "The directory was split after changed_since");
+    }
+    ShardRows.scanHistory(
+        rows,
+        directoryId,
+        since,
+        Math.min(timestamp, header.getLastChangeTimestamp()),
+        (unusedTimestamp, name, unusedSlot) -> {
+          if (!query.hasGet() || slots.containsKey(name)) {
+            changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
+          }
+          if (changes.size() > MAX_CHANGE_COUNT) {
+            throw new RequestException(
+                ErrorCode.SNAPSHOT_EXPIRED,
+                "More than "
+                    + MAX_CHANGE_COUNT
+                    + " names of one shard changed after changed_since");
+          }
+        });
+    checkRetained(since);
+    return changes;
+  }
+
+  private void undoLaterWrites(Map<String, Slot> changes) {
+    long lastChange = ShardRows.readHeader(rows, directoryId).getLastChangeTimestamp();
+    Set<String> undone = new HashSet<>();
+    ShardRows.scanHistory(
+        rows,
+        directoryId,
+        timestamp,
+        lastChange,
+        (unusedTimestamp, name, replacedSlot) -> {
+          boolean selected = query.hasScan() ? isInScannedRange(name) : slots.containsKey(name);
+          if ((selected || changes.containsKey(name)) && undone.add(name)) {
+            Slot slot = Rows.parse(Slot.parser(), replacedSlot);
+            changes.replace(name, slot);
+            if (selected) {
+              slots.put(name, slot);
+            }
+          }
+        });
+    checkRetained(timestamp);
+  }
+
+  private boolean isInScannedRange(String name) {
+    return Rows.compareText(name, query.getScan().getStartAfter()) > 0
+        && (resumeAfter.isEmpty() || Rows.compareText(name, resumeAfter) <= 0);
+  }
+
+  private void checkRetained(long oldestNeeded) {
+    if (oldestNeeded < horizon.getAsLong()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, "The snapshot is older than the history horizon");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.listguard.server.transaction;
+
+import com.google.protobuf.ByteString;
+
+/** Every kind of row. The tag is the first byte of the key and is part of the disk format. */
+public enum Table {
+  /** Sequencer: one SequencerState. */
+  SEQUENCER_STATE(1),
+  /** Sequencer: transaction id to Outcome. */
+  OUTCOME(2),
+  /** Sequencer: partition to PartitionTerm. */
+  PARTITION_TERM(3),
+  /** Sequencer: (pinned timestamp, expiry timestamp). */
+  SNAPSHOT_PIN(4),
+
+  /** The partition's history horizon. */
+  HORIZON(16),
+  /** (transaction id, chunk index) to Prepare. */
+  PREPARED(17),
+  /** Directory id to ShardHeader. */
+  SHARD_HEADER(18),
+  /** (directory id, name) to a Slot that holds an entry. */
+  ENTRY(19),
+  /** (directory id, name) to a Slot that holds a tombstone. */
+  TOMBSTONE(20),
+  /** (time bucket, directory id, timestamp, name) to the Slot that the write replaced. */
+  HISTORY(21),
+  /** (timestamp, directory id): headers to remove when the horizon passes. */
+  DROPPED_SHARD(22),
+  /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */
+  REQUEST(23),
+  /** Partition 0: the next unallocated directory number. */
+  ID_COUNTER(24),
+  /** Directory id to ParentLink, in the id's link partition. */
+  PARENT_LINK(25);
+
+  private final byte tag;
+
+  Table(int tag) {
+    this.tag = (byte) tag;
+  }
+
+  public KeyBuilder newKey() {
+    return new KeyBuilder(tag);
+  }
+
+  public boolean contains(ByteString key) {
+    return key.byteAt(0) == tag;
+  }
+}
