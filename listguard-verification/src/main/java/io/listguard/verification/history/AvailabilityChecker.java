@@ -1,0 +1,40 @@
+package io.listguard.verification.history;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks that calls fail without a quorum (G5), and that every call returns. */
+public final class AvailabilityChecker {
+  /** An interval throughout which no majority of the index nodes could communicate. */
+  public record Outage(long startNanos, long endNanos) {
+    public boolean containsOperation(Operation operation) {
+      return startNanos < operation.startNanos() && operation.endNanos() < endNanos;
+    }
+  }
+
+  private AvailabilityChecker() {}
+
+  /** Reports the first operation that both started and was answered within one outage. */
+  public static Optional<Violation> checkRefusals(
+      List<Operation> operations, List<Outage> outages) {
+    return operations.stream()
+        .filter(operation -> operation.result().isAnswer())
+        .filter(operation -> outages.stream().anyMatch(o -> o.containsOperation(operation)))
+        .findFirst()
+        .map(
+            operation ->
+                new Violation(Violation.Kind.ANSWERED_WITHOUT_QUORUM, operation.toString()));
+  }
+
+  /** Reports the first operation that did not return within {@code timeout}. */
+  public static Optional<Violation> checkDurations(List<Operation> operations, Duration timeout) {
+    return operations.stream()
+        .filter(operation -> operation.endNanos() > operation.startNanos() + timeout.toNanos())
+        .findFirst()
+        .map(
+            operation ->
+                new Violation(
+                    Violation.Kind.NO_PROGRESS, "No result within " + timeout + ": " + operation));
+  }
+}

@@ -1,0 +1,12 @@
+package io.listguard.verification.history;
+
+/** A call and its result. The times of one history come from one monotonic clock. */
+public record Operation(int clientId, long startNanos, long endNanos, Call call, Result result) {
+  /** The {@code endNanos} of a call that has not returned. */
+  public static final long NOT_RETURNED = Long.MAX_VALUE;
+
+  @Override
+  public String toString() {
+    return startNanos + ".." + endNanos + " client " + clientId + " " + call + " -> " + result;
+  }
+}

@@ -1,0 +1,63 @@
+package io.listguard.verification.history;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+
+/** Generates calls on so few paths under one directory that concurrent calls often conflict. */
+public final class RandomCalls {
+  /** The file {@code a} sorts before {@code a.b}, and the directory {@code a/} after it. */
+  private static final List<String> NAMES = List.of("a", "a.b", "c");
+
+  private final String directoryKey;
+  private final AtomicInteger nextLength = new AtomicInteger();
+
+  public RandomCalls(String directory) {
+    this.directoryKey = NamespaceModel.toDirectoryKey(directory);
+  }
+
+  public Call generateCall(RandomGenerator random) {
+    return random.nextBoolean() ? generateMutation(random) : generateQuery(random);
+  }
+
+  public Call.Mutation generateMutation(RandomGenerator random) {
+    String path = generatePath(random);
+    return switch (random.nextInt(10)) {
+      case 0, 1, 2 -> new Call.Put(path, generateContent(random), random.nextBoolean());
+      case 3, 4, 5 -> new Call.CreateDirectory(path);
+      case 6, 7 -> generateRename(path, random);
+      default -> new Call.Delete(path, random.nextInt(3) == 0);
+    };
+  }
+
+  public Call generateQuery(RandomGenerator random) {
+    String path = generatePath(random);
+    String parent = path.substring(0, Math.max(1, path.lastIndexOf('/')));
+    return switch (random.nextInt(4)) {
+      case 0 -> new Call.Lookup(path);
+      case 1 -> new Call.Read(path);
+      default -> new Call.ListDirectory(parent, random.nextBoolean());
+    };
+  }
+
+  /** Returns content of a length that this generator has not used. The first is empty. */
+  public Content generateContent(RandomGenerator random) {
+    return new Content(random.nextLong(), nextLength.getAndIncrement());
+  }
+
+  private Call.Rename generateRename(String source, RandomGenerator random) {
+    String destination = generatePath(random);
+    while ((destination + "/").startsWith(source + "/")) {
+      destination = generatePath(random);
+    }
+    return new Call.Rename(source, destination, random.nextBoolean());
+  }
+
+  private String generatePath(RandomGenerator random) {
+    var path = new StringBuilder(directoryKey).append(NAMES.get(random.nextInt(NAMES.size())));
+    for (int depth = 1; depth < 3 && random.nextInt(depth + 1) == 0; depth++) {
+      path.append('/').append(NAMES.get(random.nextInt(2)));
+    }
+    return path.toString();
+  }
+}

@@ -1,0 +1,21 @@
+package io.listguard.verification.history;
+
+/** A failed check. docs/guarantees.md maps each kind to its guarantees. */
+public record Violation(Kind kind, String message) {
+  public enum Kind {
+    NOT_LINEARIZABLE,
+    ANSWERED_WITHOUT_QUORUM,
+    PRUNED_WITHOUT_VERIFICATION,
+    BUCKET_NOT_CONVERGED,
+    REPLICAS_DIFFER,
+    /** A call outlived its timeout, or a cluster without faults did not serve requests. */
+    NO_PROGRESS,
+    /** The run proves nothing: it had too little load, or the checker reached its step limit. */
+    INCONCLUSIVE
+  }
+
+  @Override
+  public String toString() {
+    return kind + ": " + message;
+  }
+}
