@@ -1,0 +1,73 @@
+package io.listguard.client.listing;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.listing.ListingCursor;
+import io.listguard.protocol.listing.ListingEntry;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable snapshot of a directory, or one page of it, sorted by {@link ListingEntry#toKey}.
+ * Entries stay encoded until they are read; {@link #openCursor} is the fastest way to read them.
+ */
+public final class Listing implements Iterable<ListingEntry> {
+  final List<ListingBlock> blocks;
+  private final boolean file;
+  private final @Nullable String continuationToken;
+
+  Listing(List<ListingBlock> blocks, boolean file, @Nullable String continuationToken) {
+    this.blocks = blocks;
+    this.file = file;
+    this.continuationToken = continuationToken;
+  }
+
+  /** Returns whether the listed path is a file, which is then the only entry. */
+  public boolean isFile() {
+    return file;
+  }
+
+  /** Returns a URL-safe token for the next page of this snapshot, or null if there is none. */
+  public @Nullable String getContinuationToken() {
+    return continuationToken;
+  }
+
+  public long getEntryCount() {
+    long entryCount = 0;
+    for (ListingBlock block : blocks) {
+      entryCount += block.getEntryCount();
+    }
+    return entryCount;
+  }
+
+  /** Returns the encoded size of the entries. */
+  public long getByteCount() {
+    long byteCount = 0;
+    for (ListingBlock block : blocks) {
+      byteCount += block.getByteCount();
+    }
+    return byteCount;
+  }
+
+  public ListingCursor openCursor() {
+    return new ListingCursor(blocks);
+  }
+
+  @Override
+  public Iterator<ListingEntry> iterator() {
+    ListingCursor cursor = openCursor();
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable ListingEntry computeNext() {
+        return cursor.advance() ? cursor.toEntry() : endOfData();
+      }
+    };
+  }
+
+  public Stream<ListingEntry> stream() {
+    return Streams.stream(this);
+  }
+}
