@@ -1,6 +1,12 @@
 package io.listguard.protocol.rpc;
 
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -12,10 +18,14 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Daemon network threads that any number of transports and servers can share. */
 public final class EventLoops implements AutoCloseable {
@@ -54,7 +64,37 @@ public final class EventLoops implements AutoCloseable {
     return USE_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerChannel createServerSocket() {
+  /** Listens on {@code address}, and passes each accepted socket to {@code initializer}. */
+  public Channel openListener(
+      HostAndPort address, @Nullable SslContext tls, Consumer<Channel> initializer)
+      throws IOException {
+    var childHandler =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            if (tls != null) {
+              socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+            }
+            initializer.accept(socket);
+          }
+        };
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channelFactory((ChannelFactory<ServerChannel>) EventLoops::createServerSocket)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(childHandler)
+            .bind(address.getHost(), address.getPort())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  private static ServerChannel createServerSocket() {
     return USE_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 

@@ -8,13 +8,7 @@ import com.google.protobuf.Parser;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -140,35 +134,16 @@ public final class RpcServer implements AutoCloseable {
               limits,
               new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true),
               new AtomicLong());
-      ChannelFuture bound =
-          new ServerBootstrap()
-              .group(eventLoops.getGroup())
-              .channelFactory((ChannelFactory<ServerChannel>) EventLoops::createServerSocket)
-              .option(ChannelOption.SO_REUSEADDR, true)
-              .childOption(ChannelOption.SO_KEEPALIVE, true)
-              .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
-              .childHandler(createInitializer(context, tls))
-              .bind(address.getHost(), address.getPort())
-              .awaitUninterruptibly();
-      if (!bound.isSuccess()) {
-        throw new IOException(
-            "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
-      }
-      return new RpcServer(bound.channel(), context);
-    }
-
-    private static ChannelInitializer<Channel> createInitializer(
-        Context context, @Nullable SslContext tls) {
-      return new ChannelInitializer<>() {
-        @Override
-        protected void initChannel(Channel socket) {
-          context.connections.add(socket);
-          if (tls != null) {
-            socket.pipeline().addLast(tls.newHandler(socket.alloc()));
-          }
-          socket.pipeline().addLast(new ServerConnection(context, socket));
-        }
-      };
+      Channel listener =
+          eventLoops.openListener(
+              address,
+              tls,
+              socket -> {
+                context.connections.add(socket);
+                socket.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
+                socket.pipeline().addLast(new ServerConnection(context, socket));
+              });
+      return new RpcServer(listener, context);
     }
   }
 }

@@ -32,7 +32,9 @@ public enum Table {
   /** Partition 0: the next unallocated directory number. */
   ID_COUNTER(24),
   /** Directory id to ParentLink, in the id's link partition. */
-  PARENT_LINK(25);
+  PARENT_LINK(25),
+  /** Partition 0: one TokenList. */
+  TOKENS(26);
 
   private final byte tag;
 

@@ -1,0 +1,159 @@
+package io.listguard.server;
+
+import io.listguard.common.Scheduler;
+import io.listguard.common.Settings;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.namespace.NamespaceChange;
+import io.listguard.server.namespace.NamespaceListener;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.Position;
+import io.listguard.server.rpc.EnvelopeHandler;
+import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.transaction.PeerTransport;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.TransactionConfig;
+import io.listguard.server.transaction.TransactionService;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * The protocol code of one node, with no socket, thread or disk of its own. {@link IndexNode} and
+ * the seeded simulation both run it.
+ */
+public final class IndexServices implements AutoCloseable {
+  private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final long incarnation;
+  private final TransactionService transactions;
+  private final NamespaceService namespace;
+
+  /**
+   * Creates the services.
+   *
+   * @param settings of which only the node id, peers and incarnation are required
+   * @param store makes one attempt for each call
+   */
+  public IndexServices(
+      Settings settings,
+      Scheduler scheduler,
+      PeerTransport peers,
+      ObjectStore store,
+      MeterRegistry metrics) {
+    incarnation = settings.get(NodeSettings.INCARNATION);
+    transactions = new TransactionService(scheduler, createTransactionConfig(settings), peers);
+    for (int partition = 0; partition < transactions.getIndex().getPartitionCount(); partition++) {
+      registerPartitionMetrics(metrics, partition);
+    }
+    ObjectStore retryingStore = new RetryingObjectStore(store, scheduler, STORE_RETRY_TIMEOUT);
+    var listener =
+        new NamespaceListener() {
+          @Override
+          public CompletableFuture<Void> checkUpload(
+              Transaction transaction,
+              Position position,
+              FileEntry file,
+              String principal,
+              long timestamp) {
+            return CompletableFuture.completedFuture(null);
+          }
+
+          @Override
+          public void recordChange(Transaction transaction, NamespaceChange change) {}
+        };
+    namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
+  }
+
+  private static TransactionConfig createTransactionConfig(Settings settings) {
+    List<Integer> nodeIds = settings.get(NodeSettings.PEERS).keySet().asList();
+    return new TransactionConfig(
+        settings.get(NodeSettings.NODE_ID),
+        () -> nodeIds,
+        settings.get(NodeSettings.INCARNATION),
+        settings.get(NodeSettings.PARTITION_COUNT),
+        settings.get(NodeSettings.HISTORY_RETENTION),
+        settings.get(NodeSettings.SPLIT_THRESHOLD),
+        settings.get(NodeSettings.SPLIT_FAN_OUT));
+  }
+
+  private void registerPartitionMetrics(MeterRegistry metrics, int partition) {
+    Tags tags = Tags.of("partition", String.valueOf(partition));
+    metrics.gauge(
+        "listguard.partition.leader", tags, transactions, node -> node.isLeader(partition) ? 1 : 0);
+    metrics
+        .more()
+        .counter(
+            "listguard.partition.writes",
+            tags,
+            transactions,
+            node -> (double) node.getWriteCount(partition));
+  }
+
+  /** Starts the background work. */
+  public void start() {
+    transactions.start();
+  }
+
+  /** Returns the receiver of this node's leaderships and of its peers' requests. */
+  public TransactionService getTransactions() {
+    return transactions;
+  }
+
+  /**
+   * Returns the handler of client requests, whose futures never fail.
+   *
+   * @param filters adds stages, such as access control, in front of the services
+   */
+  public RequestHandler createHandler(UnaryOperator<RequestHandler> filters) {
+    return new EnvelopeHandler(
+        incarnation,
+        transactions.getIndex()::getLatestTimestamp,
+        filters.apply(this::dispatchRequest));
+  }
+
+  private CompletableFuture<RpcMessage<Response>> dispatchRequest(
+      Principal principal, RpcMessage<Request> message) {
+    Request request = message.message();
+    return switch (request.getBodyCase()) {
+      case LOOKUP ->
+          toReply(
+              namespace.lookUp(NamespacePath.parse(request.getLookup().getPath())),
+              Response.Builder::setLookup);
+      case RESOLVE ->
+          toReply(
+              namespace.resolve(NamespacePath.parse(request.getResolve().getPath())),
+              Response.Builder::setResolve);
+      case MUTATION ->
+          toReply(
+              namespace.mutate(request.getMutation(), principal.getTokenId()),
+              Response.Builder::setMutation);
+      default ->
+          throw new RequestException(
+              ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());
+    };
+  }
+
+  private static <T> CompletableFuture<RpcMessage<Response>> toReply(
+      CompletableFuture<T> body, BiFunction<Response.Builder, T, Response.Builder> setter) {
+    return body.thenApply(
+        value -> RpcMessage.of(setter.apply(Response.newBuilder(), value).build()));
+  }
+
+  @Override
+  public void close() {
+    transactions.close();
+  }
+}

@@ -1,0 +1,155 @@
+package io.listguard.server;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.net.HostAndPort;
+import io.listguard.common.Setting;
+import io.listguard.common.ValueType;
+import io.listguard.protocol.rpc.RpcLimits;
+import io.listguard.protocol.rpc.TlsSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The settings of an index node. */
+public final class NodeSettings {
+  private static final ValueType<Integer> NODE_ID_TYPE = ValueType.ofInt(0, 65_535);
+
+  public static final Setting<Integer> NODE_ID =
+      Setting.required("node.id", NODE_ID_TYPE, "This node's id in `cluster.peers`.");
+  public static final Setting<Path> DATA_DIRECTORY =
+      Setting.required("node.data-directory", ValueType.PATH, "Holds the Raft logs and the rows.");
+  public static final Setting<HostAndPort> CLIENT_ADDRESS =
+      new Setting<>(
+          "node.client-address", ValueType.ADDRESS, "127.0.0.1:7400", "Listens for clients.");
+  public static final Setting<HostAndPort> PEER_ADDRESS =
+      new Setting<>(
+          "node.peer-address", ValueType.ADDRESS, "127.0.0.1:7401", "Listens for index nodes.");
+  public static final Setting<HostAndPort> HTTP_ADDRESS =
+      new Setting<>(
+          "node.http-address",
+          ValueType.ADDRESS,
+          "127.0.0.1:7402",
+          "Serves the status page, metrics, liveness and readiness.");
+  public static final Setting<Integer> THREAD_COUNT =
+      Setting.ofInt(
+          "node.threads",
+          0,
+          0,
+          1024,
+          "The size of the client event loop group and of the worker pool. 0 means one thread per"
+              + " core.");
+
+  public static final Setting<ImmutableSortedMap<Integer, HostAndPort>> PEERS =
+      Setting.required(
+          "cluster.peers",
+          new ValueType<>("a comma-separated list of ID=HOST:PORT", NodeSettings::parsePeers),
+          "The peer address of every index node, including this one.");
+  public static final Setting<Long> INCARNATION =
+      Setting.required(
+          "cluster.incarnation",
+          ValueType.ofLong(1, Long.MAX_VALUE),
+          "A random number that identifies the cluster. The same on every node.");
+  public static final Setting<String> SECRET =
+      Setting.required(
+          "cluster.secret",
+          ValueType.STRING,
+          "At least 32 random characters that sign all tokens. The same on every node.");
+  public static final Setting<Integer> PARTITION_COUNT =
+      Setting.ofInt(
+          "cluster.partitions",
+          18,
+          1,
+          1024,
+          "The number of partitions, fixed when the cluster is created.");
+  public static final Setting<Duration> HEARTBEAT_TIMEOUT =
+      Setting.ofDuration(
+          "cluster.heartbeat-timeout",
+          "1s",
+          "How long another node may be silent before calls to it fail.");
+
+  public static final Setting<Duration> LAG_BOUND =
+      Setting.ofDuration(
+          "store.lag-bound",
+          "90s",
+          "The longest time for which the store may show stale data after a write or delete.");
+  public static final Setting<Duration> LONGEST_REQUEST =
+      Setting.ofDuration(
+          "store.longest-request",
+          "30s",
+          "The longest time after admitting a request at which the store may apply it.");
+
+  public static final Setting<Duration> HISTORY_RETENTION =
+      new Setting<>(
+          "index.history-retention",
+          ValueType.POSITIVE_DURATION,
+          "5m",
+          "How long old versions and the results of mutations are kept.");
+  public static final Setting<Integer> SPLIT_THRESHOLD =
+      Setting.ofInt(
+          "index.split-threshold",
+          2048,
+          1,
+          1_000_000,
+          "The number of entries and tombstones above which a directory splits.");
+  public static final Setting<Integer> SPLIT_FAN_OUT =
+      Setting.ofInt(
+          "index.split-fan-out",
+          18,
+          1,
+          1024,
+          "The number of partitions over which a directory splits.");
+
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInt(
+          "limits.connections",
+          RpcLimits.DEFAULTS.maxConnections(),
+          1,
+          Integer.MAX_VALUE,
+          "Client connections to this node.");
+  public static final Setting<Long> MAX_REQUEST_SIZE =
+      Setting.ofSize("limits.request-size", "64MiB", "The size of one client request.");
+  public static final Setting<Integer> MAX_IN_FLIGHT_HEAP_PERCENT =
+      Setting.ofInt(
+          "limits.in-flight-heap-percent",
+          10,
+          1,
+          100,
+          "The encoded size of all unanswered client requests, as a share of the maximum heap.");
+  public static final Setting<Integer> MAX_CALLS_PER_CONNECTION =
+      Setting.ofInt(
+          "limits.requests-per-connection",
+          RpcLimits.DEFAULTS.maxCallsPerConnection(),
+          1,
+          Integer.MAX_VALUE,
+          "Unanswered requests on one client connection.");
+
+  public static final Setting<Long> AUDIT_LOG_SIZE =
+      Setting.ofSize(
+          "audit.max-size", "2GiB", "The total size of the audit log files, oldest dropped first.");
+
+  /** Every setting that a node's file may contain. */
+  public static final ImmutableList<Setting<?>> ALL =
+      ImmutableList.<Setting<?>>builder()
+          .add(NODE_ID, DATA_DIRECTORY, CLIENT_ADDRESS, PEER_ADDRESS, HTTP_ADDRESS, THREAD_COUNT)
+          .add(PEERS, INCARNATION, SECRET, PARTITION_COUNT, HEARTBEAT_TIMEOUT)
+          .addAll(TlsSettings.ALL)
+          .add(LAG_BOUND, LONGEST_REQUEST)
+          .add(HISTORY_RETENTION, SPLIT_THRESHOLD, SPLIT_FAN_OUT)
+          .add(MAX_CONNECTIONS, MAX_REQUEST_SIZE)
+          .add(MAX_IN_FLIGHT_HEAP_PERCENT, MAX_CALLS_PER_CONNECTION)
+          .add(AUDIT_LOG_SIZE)
+          .build();
+
+  private NodeSettings() {}
+
+  private static ImmutableSortedMap<Integer, HostAndPort> parsePeers(String text) {
+    var peers = ImmutableSortedMap.<Integer, HostAndPort>naturalOrder();
+    Splitter.on(',')
+        .withKeyValueSeparator('=')
+        .split(text)
+        .forEach(
+            (id, address) -> peers.put(NODE_ID_TYPE.parse(id), ValueType.ADDRESS.parse(address)));
+    return peers.buildOrThrow();
+  }
+}

@@ -1,0 +1,29 @@
+package io.listguard.server.admin;
+
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.rpc.Rights;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks each request against the caller's grants and the revoked tokens, so that a revocation also
+ * reaches open connections.
+ *
+ * <p>Invariant: a node that has not read the revocations since it started answers nothing but
+ * status requests, which an operator needs precisely when the index cannot be read.
+ */
+public record AccessControl(TokenRegistry tokens, RequestHandler next) implements RequestHandler {
+  @Override
+  public CompletableFuture<RpcMessage<Response>> handle(
+      Principal principal, RpcMessage<Request> request) {
+    if (!tokens.isLoaded() && !Rights.isStatusRequest(request.message())) {
+      return tokens.readTokens().thenCompose(unused -> handle(principal, request));
+    }
+    tokens.checkNotRevoked(principal);
+    Rights.checkRequest(principal, request.message());
+    return next.handle(principal, request);
+  }
+}

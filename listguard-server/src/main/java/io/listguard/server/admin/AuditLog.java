@@ -1,0 +1,132 @@
+package io.listguard.server.admin;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Rename;
+import io.listguard.protocol.wire.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+
+/**
+ * Appends one JSON line for each rename, delete and token change that this node answers. If the
+ * writer thread falls behind, callers write their own lines, so none is dropped.
+ */
+public final class AuditLog implements AutoCloseable {
+  private static final int FILE_COUNT = 10;
+  private static final int QUEUE_CAPACITY = 16_384;
+
+  private final FileHandler files;
+  private final ExecutorService writer =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(QUEUE_CAPACITY),
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-log").build(),
+          new ThreadPoolExecutor.CallerRunsPolicy());
+
+  /** Writes {@code audit-0.jsonl} in {@code directory}. Older lines move to higher numbers. */
+  public AuditLog(Path directory, long maxTotalBytes) throws IOException {
+    String pattern =
+        Files.createDirectories(directory).toString().replace("%", "%%") + "/audit-%g.jsonl";
+    files = new FileHandler(pattern, Math.max(1, maxTotalBytes / FILE_COUNT), FILE_COUNT, true);
+    files.setEncoding("UTF-8");
+    files.setFormatter(
+        new Formatter() {
+          @Override
+          public String format(LogRecord line) {
+            return line.getMessage() + "\n";
+          }
+        });
+  }
+
+  void recordRequest(Principal principal, Request request, String result) {
+    MutationRequest mutation = request.getMutation();
+    AdminRequest admin = request.getAdmin();
+    if (mutation.hasRename()
+        || mutation.hasDelete()
+        || mutation.hasBatch()
+        || admin.hasCreateToken()
+        || admin.hasRevokeTokenId()) {
+      Instant time = Instant.now();
+      writer.execute(() -> writeEvents(time, principal, request, result));
+    }
+  }
+
+  private void writeEvents(Instant time, Principal principal, Request request, String result) {
+    ObjectNode event =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("time", time.toString())
+            .put("token_id", principal.getTokenId())
+            .put("token_name", principal.getName())
+            .put("result", result);
+    AdminRequest admin = request.getAdmin();
+    if (request.hasMutation()) {
+      writeMutation(event, request.getMutation());
+    } else if (admin.hasCreateToken()) {
+      String id = admin.getCreateToken().getTokenId();
+      writeLine(event.put("operation", "create-token").put("target_token_id", id));
+    } else {
+      String id = admin.getRevokeTokenId();
+      writeLine(event.put("operation", "revoke-token").put("target_token_id", id));
+    }
+  }
+
+  private void writeMutation(ObjectNode event, MutationRequest mutation) {
+    event.put("request_id", Long.toHexString(mutation.getRequestId().getRandomLow()));
+    if (mutation.hasRename()) {
+      writeRename(event, mutation.getRename());
+    } else if (mutation.hasDelete()) {
+      writeDelete(event, mutation.getDelete());
+    } else {
+      mutation.getBatch().getDeletesList().forEach(delete -> writeDelete(event.deepCopy(), delete));
+      mutation.getBatch().getRenamesList().forEach(rename -> writeRename(event.deepCopy(), rename));
+    }
+  }
+
+  private void writeRename(ObjectNode event, Rename rename) {
+    writeLine(
+        event
+            .put("operation", "rename")
+            .put("path", rename.getSource().getPath())
+            .put("destination", rename.getDestination().getPath())
+            .put("overwrite", rename.getOverwrite()));
+  }
+
+  private void writeDelete(ObjectNode event, Delete delete) {
+    writeLine(
+        event
+            .put("operation", "delete")
+            .put("path", delete.getTarget().getPath())
+            .put("recursive", delete.getRecursive()));
+  }
+
+  private void writeLine(ObjectNode event) {
+    files.publish(new LogRecord(Level.INFO, event.toString()));
+  }
+
+  @Override
+  public void close() {
+    MoreExecutors.shutdownAndAwaitTermination(writer, Duration.ofSeconds(20));
+    files.close();
+  }
+}

@@ -1,0 +1,95 @@
+package io.listguard.server.admin;
+
+import com.google.common.net.HostAndPort;
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.ClusterStatus;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.rpc.PeerChannels;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Gathers the status of all nodes. It needs no quorum. */
+public record StatusCollector(
+    Index index,
+    Map<Integer, HostAndPort> peerAddresses,
+    PeerChannels peers,
+    Duration lagBound,
+    Supplier<CompletableFuture<NodeStatus>> localStatus) {
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  static final Request NODE_STATUS_REQUEST =
+      Request.newBuilder().setAdmin(AdminRequest.newBuilder().setGetNodeStatus(true)).build();
+
+  CompletableFuture<NodeStatus> getNodeStatus() {
+    return localStatus.get();
+  }
+
+  CompletableFuture<ClusterStatus> getClusterStatus() {
+    return Futures.mapAll(peerAddresses.keySet(), this::queryNode)
+        .thenCombine(findUnavailableReason(), this::createClusterStatus);
+  }
+
+  private ClusterStatus createClusterStatus(List<NodeStatus> nodes, Optional<String> reason) {
+    return ClusterStatus.newBuilder()
+        .setAvailable(reason.isEmpty())
+        .setUnavailableReason(reason.orElse(""))
+        .setPartitionCount(index.getPartitionCount())
+        .setLagBoundMillis(lagBound.toMillis())
+        .addAllNodes(nodes)
+        .addAllHotDirectories(HotDirectories.mergeReports(nodes))
+        .build();
+  }
+
+  private CompletableFuture<NodeStatus> queryNode(int nodeId) {
+    return peers
+        .callService(nodeId, RpcService.CLIENT, NODE_STATUS_REQUEST, Response.parser(), TIMEOUT)
+        .thenApply(
+            response -> {
+              if (response.hasFailure()) {
+                throw new RequestException(response.getFailure());
+              }
+              return response.getAdmin().getNodeStatus().toBuilder();
+            })
+        .exceptionally(failure -> NodeStatus.newBuilder().setError(getMessage(failure)))
+        .thenApply(
+            status ->
+                status
+                    .setNodeId(nodeId)
+                    .setPeerAddress(String.valueOf(peerAddresses.get(nodeId)))
+                    .build());
+  }
+
+  /** Reads from the sequencer and from every partition, and returns why that failed, if it did. */
+  CompletableFuture<Optional<String>> findUnavailableReason() {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                Futures.mapAll(
+                    IntStream.range(0, index.getPartitionCount()).boxed().toList(),
+                    partition ->
+                        index.getRow(partition, Table.HORIZON.newKey().build(), timestamp)))
+        .handle((rows, failure) -> Optional.ofNullable(failure).map(StatusCollector::getMessage))
+        .completeOnTimeout(
+            Optional.of("The sequencer or a partition has no leader with a quorum"),
+            TIMEOUT.toNanos(),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private static String getMessage(Throwable failure) {
+    return String.valueOf(Futures.unwrap(failure).getMessage());
+  }
+}

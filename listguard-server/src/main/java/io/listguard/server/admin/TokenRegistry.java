@@ -1,0 +1,157 @@
+package io.listguard.server.admin;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Right;
+import io.listguard.protocol.wire.TokenList;
+import io.listguard.server.rpc.TokenSigner;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The issued and revoked tokens, kept in one index row of which each node caches the revocations.
+ *
+ * <p>Revocations only grow.
+ */
+public final class TokenRegistry {
+  private static final int PARTITION = 0;
+  private static final ByteString KEY = Table.TOKENS.newKey().build();
+  private static final int MAX_PRINCIPAL_BYTES = 4096;
+  private static final int MAX_ROW_BYTES = 1 << 20;
+  private static final TokenList INITIAL_TOKENS =
+      TokenList.newBuilder().addActive(TokenSigner.INITIAL_ADMIN).build();
+
+  private final Index index;
+  private final TokenSigner signer;
+  private volatile @Nullable ImmutableSet<String> revokedIds;
+
+  public TokenRegistry(Index index, TokenSigner signer) {
+    this.index = index;
+    this.signer = signer;
+  }
+
+  boolean isLoaded() {
+    return revokedIds != null;
+  }
+
+  /** Throws {@code UNAUTHENTICATED} if this node knows that the token is revoked. */
+  void checkNotRevoked(Principal principal) {
+    ImmutableSet<String> known = revokedIds;
+    if (known != null && known.contains(principal.getTokenId())) {
+      throw new RequestException(
+          ErrorCode.UNAUTHENTICATED, "Token '" + principal.getName() + "' is revoked");
+    }
+  }
+
+  /** Reads the current tokens, and updates this node's copy of the revocations. */
+  public CompletableFuture<TokenList> readTokens() {
+    return readRow().thenApply(row -> cacheRevocations(parseRow(row)));
+  }
+
+  private synchronized TokenList cacheRevocations(TokenList tokens) {
+    ImmutableSet<String> known = revokedIds;
+    if (known == null || known.size() < tokens.getRevokedIdsCount()) {
+      revokedIds = ImmutableSet.copyOf(tokens.getRevokedIdsList());
+    }
+    return tokens;
+  }
+
+  CompletableFuture<String> createToken(Principal principal) {
+    validatePrincipal(principal);
+    String id = principal.getTokenId();
+    return updateTokens(
+            tokens -> {
+              if (!tokens.getActiveList().contains(principal)) {
+                checkArgument(
+                    findActive(tokens, id) < 0 && !tokens.getRevokedIdsList().contains(id),
+                    "Token id " + id + " has already been used");
+                if (tokens.addActive(principal).build().getSerializedSize() > MAX_ROW_BYTES) {
+                  throw new RequestException(
+                      ErrorCode.LIMIT_EXCEEDED,
+                      "The token list would exceed " + MAX_ROW_BYTES + " bytes; revoke tokens");
+                }
+              }
+            })
+        .thenApply(unused -> signer.createToken(principal));
+  }
+
+  CompletableFuture<TokenList> revokeToken(String id) {
+    return updateTokens(
+        tokens -> {
+          if (tokens.getRevokedIdsList().contains(id)) {
+            return;
+          }
+          int position = findActive(tokens, id);
+          if (position < 0) {
+            throw new RequestException(ErrorCode.NOT_FOUND, "No token has the id '" + id + "'");
+          }
+          tokens.removeActive(position).addRevokedIds(id);
+          List<Grant> adminGrants = TokenSigner.INITIAL_ADMIN.getGrantsList();
+          checkArgument(
+              tokens.getActiveList().stream()
+                  .anyMatch(other -> other.getGrantsList().containsAll(adminGrants)),
+              "Token " + id + " is the last one with the admin right on /; create another first");
+        });
+  }
+
+  private static int findActive(TokenList.Builder tokens, String id) {
+    return tokens.getActiveList().stream().map(Principal::getTokenId).toList().indexOf(id);
+  }
+
+  private static void validatePrincipal(Principal principal) {
+    checkArgument(!principal.getIndexNode(), "A token cannot identify an index node");
+    checkArgument(
+        principal.getTokenId().matches("[0-9a-f]{16}"), "A token id must be 16 hexadecimal digits");
+    checkArgument(
+        principal.getName().matches("[\\w.@-]{1,64}"),
+        "A token name must be 1 to 64 ASCII letters, digits, '_', '.', '@' or '-'");
+    checkArgument(
+        principal.getGrantsCount() > 0 && principal.getSerializedSize() <= MAX_PRINCIPAL_BYTES,
+        "A token needs at least one grant, and at most " + MAX_PRINCIPAL_BYTES + " bytes of them");
+    for (Grant grant : principal.getGrantsList()) {
+      checkArgument(
+          grant.getRight() != Right.UNRECOGNIZED
+              && NamespacePath.parse(grant.getPath()).toString().equals(grant.getPath()),
+          "A grant needs a known right and a normalized path");
+    }
+  }
+
+  private static void checkArgument(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
+  private CompletableFuture<TokenList> updateTokens(Consumer<TokenList.Builder> update) {
+    return readRow()
+        .thenCompose(
+            row -> {
+              TokenList.Builder tokens = parseRow(row).toBuilder();
+              update.accept(tokens);
+              Transaction transaction = index.beginTransaction();
+              transaction.requireRow(PARTITION, KEY, row.orElse(null));
+              transaction.putRow(PARTITION, KEY, tokens.build().toByteString());
+              return transaction.commit().thenApply(unused -> cacheRevocations(tokens.build()));
+            });
+  }
+
+  private CompletableFuture<Optional<ByteString>> readRow() {
+    return index.takeTimestamp().thenCompose(timestamp -> index.getRow(PARTITION, KEY, timestamp));
+  }
+
+  private static TokenList parseRow(Optional<ByteString> row) {
+    return row.map(value -> Rows.parse(TokenList.parser(), value)).orElse(INITIAL_TOKENS);
+  }
+}

@@ -1,0 +1,100 @@
+package io.listguard.server.rpc;
+
+import com.google.common.base.Ascii;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Rename;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Right;
+import io.listguard.protocol.wire.Target;
+import java.util.stream.Stream;
+
+/** Decides whether a principal's grants cover a request. */
+public final class Rights {
+  private Rights() {}
+
+  /** Throws {@code PERMISSION_DENIED} unless the grants cover every path of {@code request}. */
+  public static void checkRequest(Principal principal, Request request) {
+    Right required = getRequiredRight(request);
+    for (Grant grant : principal.getGrantsList()) {
+      if (includesRight(grant, required) && grant.getPath().equals("/")) {
+        return;
+      }
+    }
+    // Clients look up the ancestors of the paths that they create.
+    boolean allowAncestors = request.hasLookup() || request.hasResolve();
+    getPaths(request)
+        .map(NamespacePath::parse)
+        .forEach(path -> checkPath(principal, required, path, allowAncestors));
+  }
+
+  private static void checkPath(
+      Principal principal, Right required, NamespacePath path, boolean allowAncestors) {
+    for (Grant grant : principal.getGrantsList()) {
+      NamespacePath granted = NamespacePath.parse(grant.getPath());
+      if (includesRight(grant, required)
+          && (path.startsWith(granted) || (allowAncestors && granted.startsWith(path)))) {
+        return;
+      }
+    }
+    throw new RequestException(
+        ErrorCode.PERMISSION_DENIED,
+        "Token '%s' has no %s right on %s"
+            .formatted(principal.getName(), formatRight(required), path));
+  }
+
+  /** Returns {@code read}, {@code write} or {@code admin}. */
+  public static String formatRight(Right right) {
+    return Ascii.toLowerCase(right.name().replace("RIGHT_", ""));
+  }
+
+  private static boolean includesRight(Grant grant, Right required) {
+    return grant.getRightValue() >= required.getNumber();
+  }
+
+  private static Right getRequiredRight(Request request) {
+    return switch (request.getBodyCase()) {
+      case LOOKUP, LIST -> Right.RIGHT_READ;
+      case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
+      case ADMIN -> isStatusRequest(request) ? Right.RIGHT_READ : Right.RIGHT_ADMIN;
+      case OVERLAY, BODY_NOT_SET -> Right.RIGHT_ADMIN;
+    };
+  }
+
+  public static boolean isStatusRequest(Request request) {
+    return request.getAdmin().hasGetClusterStatus() || request.getAdmin().hasGetNodeStatus();
+  }
+
+  /** Returns the paths, not yet validated, that {@code request} reads or changes. */
+  public static Stream<String> getPaths(Request request) {
+    return switch (request.getBodyCase()) {
+      case LOOKUP -> Stream.of(request.getLookup().getPath());
+      case RESOLVE -> Stream.of(request.getResolve().getPath());
+      case LIST -> Stream.of(request.getList().getPath());
+      case MUTATION -> getTargets(request.getMutation()).map(Target::getPath);
+      case OVERLAY, ADMIN, BODY_NOT_SET -> Stream.of("/");
+    };
+  }
+
+  private static Stream<Target> getTargets(MutationRequest mutation) {
+    return switch (mutation.getOperationCase()) {
+      case CREATE_FILE -> Stream.of(mutation.getCreateFile().getTarget());
+      case CREATE_DIRECTORY -> Stream.of(mutation.getCreateDirectory().getTarget());
+      case RENAME -> getTargets(mutation.getRename());
+      case DELETE -> Stream.of(mutation.getDelete().getTarget());
+      case BATCH ->
+          Stream.concat(
+              mutation.getBatch().getDeletesList().stream().map(delete -> delete.getTarget()),
+              mutation.getBatch().getRenamesList().stream().flatMap(Rights::getTargets));
+      case OPERATION_NOT_SET -> Stream.empty();
+    };
+  }
+
+  private static Stream<Target> getTargets(Rename rename) {
+    return Stream.of(rename.getSource(), rename.getDestination());
+  }
+}
