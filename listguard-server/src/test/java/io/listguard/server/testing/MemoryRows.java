@@ -1,0 +1,54 @@
+package io.listguard.server.testing;
+
+import com.google.protobuf.ByteString;
+import io.listguard.server.storage.Row;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
+import io.listguard.server.transaction.Table;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in a sorted map. */
+public final class MemoryRows implements RowReader {
+  private final NavigableMap<ByteString, ByteString> rows =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  public void apply(RowBatch batch) {
+    for (RowBatch.Write write : batch.getWrites()) {
+      if (write instanceof RowBatch.Put put) {
+        rows.put(put.key(), put.value());
+      } else if (write instanceof RowBatch.Delete delete) {
+        rows.remove(delete.key());
+      } else if (write instanceof RowBatch.DeleteRange range) {
+        rows.subMap(range.startKey(), range.endKey()).clear();
+      }
+    }
+  }
+
+  MemoryRows copy() {
+    var copy = new MemoryRows();
+    copy.rows.putAll(rows);
+    return copy;
+  }
+
+  public int countRows(Table table) {
+    return rows.subMap(table.newKey().build(), table.newKey().buildPrefixEnd()).size();
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public void scan(ByteString startKey, ByteString endKey, Predicate<Row> visitor) {
+    for (Map.Entry<ByteString, ByteString> row : rows.subMap(startKey, endKey).entrySet()) {
+      if (!visitor.test(new Row(row.getKey(), row.getValue()))) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.listguard.server.testing;
+
+import io.listguard.common.Scheduler;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.Periodic;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.TransactionConfig;
+import io.listguard.server.transaction.TransactionService;
+import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.server.transaction.proto.PeerResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Three nodes with the real transaction layer on one thread, with simulated time, replication and
+ * network. A test builds its own services of type {@code S} on each node.
+ */
+public final class SimulatedCluster<S> {
+  public static final int NODE_COUNT = 3;
+  public static final int PARTITION_COUNT = 3;
+  public static final Duration HISTORY_RETENTION = Duration.ofSeconds(60);
+
+  private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+  private static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FAILURE_DETECTION_TIME = Duration.ofSeconds(1);
+
+  /** One run of one node. */
+  public record Node<S>(SimulatedProcess process, TransactionService transactions, S services) {}
+
+  private final SimulatedScheduler world;
+  private final int splitThreshold;
+  private final BiFunction<Scheduler, TransactionService, S> serviceFactory;
+  private final Map<Integer, Node<S>> nodes = new TreeMap<>();
+  private final List<SimulatedGroup> groups = new ArrayList<>();
+  private double messageFaultRate;
+
+  public SimulatedCluster(
+      SimulatedScheduler world,
+      int splitThreshold,
+      BiFunction<Scheduler, TransactionService, S> serviceFactory) {
+    this.world = world;
+    this.splitThreshold = splitThreshold;
+    this.serviceFactory = serviceFactory;
+    for (int groupId = 0; groupId <= PARTITION_COUNT; groupId++) {
+      groups.add(new SimulatedGroup(world, groupId, this::drawLatency));
+    }
+    NODE_IDS.forEach(this::restartNode);
+    electMissingLeaders();
+  }
+
+  public Node<S> getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public Node<S> getRandomNode() {
+    return getNode(world.getRandom().nextInt(NODE_COUNT));
+  }
+
+  /** Returns the sequencer followed by the partitions. */
+  public List<SimulatedGroup> getGroups() {
+    return groups;
+  }
+
+  public int countRows(Table table) {
+    return groups.stream().mapToInt(group -> group.getCommittedRows().countRows(table)).sum();
+  }
+
+  /** Sets the probability that a message is lost, and also that it is delayed for up to 2 s. */
+  public void setMessageFaultRate(double rate) {
+    messageFaultRate = rate;
+  }
+
+  /** Kills the node if it runs, and starts it again. Its incomplete futures never complete. */
+  public void restartNode(int nodeId) {
+    if (nodes.containsKey(nodeId)) {
+      getNode(nodeId).process().kill();
+    }
+    var process = new SimulatedProcess(world);
+    var config =
+        new TransactionConfig(
+            nodeId,
+            () -> NODE_IDS,
+            1,
+            PARTITION_COUNT,
+            HISTORY_RETENTION,
+            splitThreshold,
+            PARTITION_COUNT);
+    var transactions =
+        new TransactionService(
+            process,
+            config,
+            (peerId, request, timeout) -> sendRequest(process, peerId, request, timeout));
+    nodes.put(
+        nodeId, new Node<>(process, transactions, serviceFactory.apply(process, transactions)));
+    process.execute(transactions::start);
+  }
+
+  /** Restarts or pauses a random node, or moves the leadership of a random group. */
+  public void injectRandomFault(Duration maxPause) {
+    RandomGenerator random = world.getRandom();
+    switch (random.nextInt(4)) {
+      case 0 -> restartNode(random.nextInt(NODE_COUNT));
+      case 1 ->
+          getRandomNode().process().pause(Duration.ofNanos(random.nextLong(maxPause.toNanos())));
+      default -> electLeader(groups.get(random.nextInt(groups.size())));
+    }
+  }
+
+  private void electMissingLeaders() {
+    for (SimulatedGroup group : groups) {
+      SimulatedProcess leader = group.getLeader();
+      if (leader == null || !leader.isRunning() || findQuorum().isEmpty()) {
+        electLeader(group);
+      }
+    }
+    world.schedule(ELECTION_INTERVAL, this::electMissingLeaders);
+  }
+
+  private List<Node<S>> findQuorum() {
+    List<Node<S>> running =
+        nodes.values().stream().filter(node -> node.process().isRunning()).toList();
+    return running.size() > NODE_COUNT / 2 ? running : List.of();
+  }
+
+  private void electLeader(SimulatedGroup group) {
+    List<Node<S>> quorum = findQuorum();
+    if (quorum.isEmpty()) {
+      group.depose();
+    } else {
+      Node<S> node = quorum.get(world.getRandom().nextInt(quorum.size()));
+      group.elect(node.process(), node.transactions());
+    }
+  }
+
+  private CompletableFuture<PeerResponse> sendRequest(
+      SimulatedProcess sender, int peerId, PeerRequest request, Duration timeout) {
+    Node<S> peer = getNode(peerId);
+    if (peer == null || !peer.process().isAlive()) {
+      return CompletableFuture.failedFuture(
+          new RequestException(ErrorCode.UNAVAILABLE, "Node " + peerId + " is down"));
+    }
+    var reply = new CompletableFuture<PeerResponse>();
+    Runnable fail =
+        () ->
+            reply.completeExceptionally(
+                new RequestException(
+                    ErrorCode.OUTCOME_UNKNOWN, "Node " + peerId + " did not answer"));
+    boolean requestLost = drawFault();
+    boolean replyLost = drawFault();
+    Scheduler.Timer timer =
+        sender.schedule(
+            FAILURE_DETECTION_TIME,
+            () -> {
+              boolean failed = requestLost || replyLost || !peer.process().isRunning();
+              sender.schedule(failed ? Duration.ZERO : timeout.minus(FAILURE_DETECTION_TIME), fail);
+            });
+    if (!requestLost) {
+      peer.process()
+          .schedule(
+              drawLatency(),
+              () ->
+                  Periodic.ignoreResult(
+                      peer.transactions()
+                          .handle(request)
+                          .thenAccept(
+                              response -> {
+                                if (!replyLost) {
+                                  sender.schedule(
+                                      drawLatency(),
+                                      () -> {
+                                        timer.cancel();
+                                        reply.complete(response);
+                                      });
+                                }
+                              })));
+    }
+    return reply;
+  }
+
+  private boolean drawFault() {
+    return world.getRandom().nextDouble() < messageFaultRate;
+  }
+
+  private Duration drawLatency() {
+    return Duration.ofNanos(
+        world
+            .getRandom()
+            .nextLong(50_000, drawFault() ? 1L << world.getRandom().nextInt(22, 32) : 1_000_000));
+  }
+}

@@ -1,0 +1,140 @@
+package io.listguard.server.testing;
+
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.server.replication.Leadership;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replicated group that offers only what {@link Leadership} promises. A deposed leader keeps its
+ * stale rows and learns late, and a failed append may or may not have been committed.
+ */
+public final class SimulatedGroup {
+  private final SimulatedScheduler world;
+  private final int groupId;
+  private final Supplier<Duration> latency;
+  private final MemoryRows committedRows = new MemoryRows();
+  private final List<Term> terms = new ArrayList<>();
+  private @Nullable Term current;
+  private long termNumber;
+
+  SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
+    this.world = world;
+    this.groupId = groupId;
+    this.latency = latency;
+  }
+
+  public MemoryRows getCommittedRows() {
+    return committedRows;
+  }
+
+  @Nullable SimulatedProcess getLeader() {
+    return current == null || current.end.isDone() ? null : current.process;
+  }
+
+  void depose() {
+    Term deposed = current;
+    current = null;
+    if (deposed != null) {
+      deposed.process.schedule(
+          Duration.ofMillis(world.getRandom().nextInt(1000)), deposed::stepDown);
+    }
+  }
+
+  void elect(SimulatedProcess process, Leadership.Listener listener) {
+
+    depose();
+    terms.stream().filter(term -> term.process == process).toList().forEach(Term::stepDown);
+    terms.removeIf(term -> term.end.isDone() || !term.process.isAlive());
+    current = new Term(process, ++termNumber);
+    terms.add(current);
+    listener.onLeadershipStart(current);
+  }
+
+  private final class Term implements Leadership {
+    final SimulatedProcess process;
+    final long number;
+    final MemoryRows rows = committedRows.copy();
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+
+    Term(SimulatedProcess process, long number) {
+      this.process = process;
+      this.number = number;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(RowBatch batch) {
+      var result = new CompletableFuture<Void>();
+      if (end.isDone()) {
+        reply(result, false);
+        return result;
+      }
+      world.schedule(
+          latency.get(),
+          () -> {
+            boolean committed = current == this;
+            if (committed) {
+              committedRows.apply(batch);
+            }
+            process.schedule(
+                latency.get(),
+                () -> {
+                  if (committed) {
+                    rows.apply(batch);
+                  }
+                  reply(result, committed);
+                });
+          });
+      return result;
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm() {
+      return append(new RowBatch());
+    }
+
+    private void reply(CompletableFuture<Void> result, boolean succeeded) {
+      process.execute(
+          () -> {
+            if (succeeded && !end.isDone()) {
+              result.complete(null);
+            } else {
+              stepDown();
+              result.completeExceptionally(
+                  new IllegalStateException("Term " + number + " has ended"));
+            }
+          });
+    }
+
+    @Override
+    public void stepDown() {
+      end.complete(null);
+    }
+
+    @Override
+    public int getGroupId() {
+      return groupId;
+    }
+
+    @Override
+    public long getTerm() {
+      return number;
+    }
+
+    @Override
+    public RowReader getRows() {
+      return rows;
+    }
+
+    @Override
+    public CompletableFuture<Void> getEnd() {
+      return end;
+    }
+  }
+}
