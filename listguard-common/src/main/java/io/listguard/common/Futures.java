@@ -100,10 +100,16 @@ public final class Futures {
   /** Sleeps for a jittered time that doubles with {@code attempt}, which starts at 0. */
   public static CompletableFuture<Void> backOff(
       Scheduler scheduler, int attempt, Duration initialDelay, Duration maxDelay) {
+    return scheduler.sleep(getBackOffDelay(scheduler, attempt, initialDelay, maxDelay));
+  }
+
+  /** Returns the delay of {@link #backOff}. */
+  public static Duration getBackOffDelay(
+      Scheduler scheduler, int attempt, Duration initialDelay, Duration maxDelay) {
     long limit =
         (long)
             Math.min(
                 Math.scalb((double) initialDelay.toNanos(), attempt), (double) maxDelay.toNanos());
-    return scheduler.sleep(Duration.ofNanos(scheduler.getRandom().nextLong(limit / 2, limit + 1)));
+    return Duration.ofNanos(scheduler.getRandom().nextLong(limit / 2, limit + 1));
   }
 }

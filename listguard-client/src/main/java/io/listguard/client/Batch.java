@@ -1,0 +1,41 @@
+package io.listguard.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Deletes and renames that take effect at one instant, or not at all. The deletes are applied
+ * first. Every parent path refers to the namespace before the batch, and no destination may be
+ * under a source or a deleted path. A batch is not thread-safe.
+ */
+public final class Batch {
+  record Deletion(String path, DeleteMode mode) {}
+
+  record Move(String source, String destination, boolean overwrite) {}
+
+  private final List<Deletion> deletions = new ArrayList<>();
+  private final List<Move> moves = new ArrayList<>();
+
+  public Batch delete(String path, DeleteMode mode) {
+    deletions.add(new Deletion(path, mode));
+    return this;
+  }
+
+  /** Adds a rename with the rules of {@link ListGuardClient#rename(String, String, boolean)}. */
+  public Batch rename(String source, String destination, boolean overwrite) {
+    moves.add(new Move(source, destination, overwrite));
+    return this;
+  }
+
+  public int getOperationCount() {
+    return deletions.size() + moves.size();
+  }
+
+  List<Deletion> getDeletions() {
+    return deletions;
+  }
+
+  List<Move> getMoves() {
+    return moves;
+  }
+}

@@ -1,0 +1,167 @@
+package io.listguard.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import io.listguard.client.transport.RequestSender;
+import io.listguard.common.Scheduler;
+import io.listguard.common.SystemScheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.EventLoops;
+import io.listguard.protocol.rpc.NettyTransport;
+import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.rpc.Tls;
+import io.listguard.protocol.wire.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Configures a {@link ListGuardClient}. A missing or invalid value raises {@link
+ * IllegalArgumentException}. By default all clients of a JVM share their daemon threads.
+ */
+public final class ClientBuilder {
+  private static final String ENDPOINTS = "LISTGUARD_ENDPOINTS";
+  private static final String TOKEN = "LISTGUARD_TOKEN";
+  private static final String CA_CERTIFICATE = "LISTGUARD_CA_CERTIFICATE";
+
+  private final Map<String, String> variables = new HashMap<>();
+  private Duration timeout = Duration.ofSeconds(9);
+  private Duration storeTimeout = Duration.ofMinutes(2);
+  private int partSize = 16 << 20;
+  private @Nullable Scheduler scheduler;
+  private @Nullable RpcTransport transport;
+  private @Nullable ObjectStore store;
+
+  private static final class SharedScheduler {
+    static final Scheduler INSTANCE =
+        new SystemScheduler("listguard-client", Runtime.getRuntime().availableProcessors());
+  }
+
+  ClientBuilder() {}
+
+  /** Takes the index's and the store's addresses and credentials, named as in cluster.env. */
+  public ClientBuilder environment(Map<String, String> environment) {
+    variables.putAll(environment);
+    return this;
+  }
+
+  /** Sets the index nodes, as {@code host:port} separated by commas. */
+  public ClientBuilder endpoints(String endpoints) {
+    return environment(Map.of(ENDPOINTS, endpoints));
+  }
+
+  public ClientBuilder token(String token) {
+    return environment(Map.of(TOKEN, token));
+  }
+
+  /** Enables TLS, and trusts the certificate authority in this PEM file. */
+  public ClientBuilder caCertificate(Path file) {
+    return environment(Map.of(CA_CERTIFICATE, file.toString()));
+  }
+
+  /** Sets how long a call retries on the index before it fails. */
+  public ClientBuilder timeout(Duration timeout) {
+    this.timeout = checkPositive("timeout", timeout);
+    return this;
+  }
+
+  /** Sets how long a store request is retried. It should exceed the store's lag bound. */
+  public ClientBuilder storeTimeout(Duration storeTimeout) {
+    this.storeTimeout = checkPositive("storeTimeout", storeTimeout);
+    return this;
+  }
+
+  /** Sets the part size of uploads. A stream buffers up to 4 parts, and a file has up to 10,000. */
+  public ClientBuilder partSize(long byteCount) {
+    checkArgument(
+        byteCount >= ObjectStore.MIN_PART_BYTES && byteCount <= 1 << 30,
+        "The part size must be from 5 MiB to 1 GiB, not %s bytes",
+        byteCount);
+    this.partSize = (int) byteCount;
+    return this;
+  }
+
+  public ClientBuilder scheduler(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    return this;
+  }
+
+  /** Replaces the default transport, along with the token and the certificate authority. */
+  public ClientBuilder transport(RpcTransport transport) {
+    this.transport = transport;
+    return this;
+  }
+
+  /** Uses a store that clients may share. The client adds retries and does not close it. */
+  public ClientBuilder store(ObjectStore store) {
+    this.store = store;
+    return this;
+  }
+
+  /** Returns a new client, which connects on its first call. */
+  public ListGuardClient build() {
+    List<HostAndPort> endpoints = parseEndpoints(getRequired(ENDPOINTS));
+    Scheduler clientScheduler = scheduler == null ? SharedScheduler.INSTANCE : scheduler;
+    RpcTransport clientTransport = transport == null ? createTransport() : transport;
+    StoreConnection storeConnection = createStoreConnection(clientScheduler);
+    return new ListGuardClient(
+        new RequestSender(clientScheduler, clientTransport, endpoints, timeout),
+        storeConnection,
+        partSize);
+  }
+
+  private RpcTransport createTransport() {
+    String certificate = variables.getOrDefault(CA_CERTIFICATE, "");
+    try {
+      return new NettyTransport(
+          EventLoops.getShared(),
+          getRequired(TOKEN),
+          certificate.isEmpty() ? null : Tls.createClientContext(Path.of(certificate)),
+          NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot load the certificate in " + certificate, e);
+    }
+  }
+
+  private StoreConnection createStoreConnection(Scheduler clientScheduler) {
+    ObjectStore shared = store;
+    return new StoreConnection(
+        () -> {
+          if (shared == null) {
+            throw new RequestException(ErrorCode.INVALID_ARGUMENT, "The client has no store");
+          }
+          return shared;
+        },
+        /* owned= */ false,
+        clientScheduler,
+        storeTimeout);
+  }
+
+  private String getRequired(String name) {
+    String value = variables.getOrDefault(name, "");
+    checkArgument(!value.isEmpty(), "%s is not set; source the cluster's cluster.env", name);
+    return value;
+  }
+
+  private static List<HostAndPort> parseEndpoints(String text) {
+    List<HostAndPort> endpoints =
+        Splitter.on(',').trimResults().splitToStream(text).map(HostAndPort::fromString).toList();
+    checkArgument(
+        endpoints.stream().allMatch(node -> node.hasPort() && !node.getHost().isEmpty()),
+        "The endpoints must be host:port separated by commas, not '%s'",
+        text);
+    return endpoints;
+  }
+
+  private static Duration checkPositive(String name, Duration value) {
+    checkArgument(value.compareTo(Duration.ZERO) > 0, "%s must be positive, not %s", name, value);
+    return value;
+  }
+}

@@ -1,0 +1,78 @@
+package io.listguard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.Response;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes bytes to a staging key, and then commits the entry that gives them a name. */
+record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<ObjectStore> store) {
+  /** An empty file has no object. Its ETag is the MD5 of no bytes. */
+  private static final StagedObject EMPTY =
+      new StagedObject("", 0, "d41d8cd98f00b204e9800998ecf8427e");
+
+  CompletableFuture<StagedObject> stage(ByteBuffer content, ObjectMetadata metadata) {
+    if (!content.hasRemaining()) {
+      return completedFuture(EMPTY);
+    }
+    var staged = new CompletableFuture<StagedObject>();
+    ObjectStore objects = store.get();
+    Futures.forward(
+        leases
+            .allocateKey(staged)
+            .thenCompose(
+                key ->
+                    objects
+                        .putObject(key, content, metadata, null)
+                        .thenApply(etag -> new StagedObject(key, content.remaining(), etag))),
+        staged);
+    return staged;
+  }
+
+  /** Commits in {@code parent} or, if that is null, in the current parent of {@code path}. */
+  CompletableFuture<FileInfo> commit(
+      NamespacePath path,
+      @Nullable ResolvedDirectory parent,
+      StagedObject object,
+      CreateOptions options) {
+    FileEntry file =
+        FileEntry.newBuilder()
+            .setLength(object.length())
+            .setEtag(object.etag())
+            .setObjectKey(object.key())
+            .setContentType(options.metadata().contentType())
+            .putAllUserMetadata(options.metadata().userMetadata())
+            .build();
+    Mutation mutation = Mutation.createFile(path, file, options);
+    CompletableFuture<Response> applied =
+        parent == null
+            ? namespace.apply(mutation, options.createParents())
+            : namespace.applyIn(parent, mutation);
+    return Calls.recover(
+            applied,
+            ErrorCode.LEASE_EXPIRED,
+            () -> {
+              leases.discardLease();
+              return applied;
+            })
+        .thenApply(
+            response ->
+                FileInfo.of(
+                    path,
+                    Entry.newBuilder()
+                        .setFile(file)
+                        .setModificationTimeMillis(
+                            response.getMutation().getModificationTimeMillis())
+                        .build()));
+  }
+}

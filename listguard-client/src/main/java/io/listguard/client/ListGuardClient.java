@@ -1,0 +1,271 @@
+package io.listguard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.client.transport.RequestSender;
+import io.listguard.client.transport.RetryPolicy;
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A thread-safe client of one ListGuard cluster. Paths are absolute, such as {@code /a/b}.
+ *
+ * <p>Every call is linearizable, retries on other nodes by itself, and fails with {@link
+ * NotAppliedException} or {@link OutcomeUnknownException}. Each blocking method has an {@code
+ * Async} form, whose future may complete on a network thread: its callbacks must not block.
+ */
+public final class ListGuardClient implements AutoCloseable {
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
+  private final RequestSender sender;
+  private final StoreConnection store;
+  private final NamespaceClient namespace;
+  private final FileCreator creator;
+  private final OpenFile.Context fileContext;
+  private final int partSize;
+
+  ListGuardClient(RequestSender sender, StoreConnection store, int partSize) {
+    this.sender = sender;
+    this.store = store;
+    this.partSize = partSize;
+    namespace = new NamespaceClient(sender);
+    creator = new FileCreator(namespace, new UploadLeases(sender), store);
+    fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
+  }
+
+  public static ClientBuilder builder() {
+    return new ClientBuilder();
+  }
+
+  /** Returns a client configured by the variables that {@code cluster.env} exports. */
+  public static ListGuardClient fromEnvironment() {
+    return builder().environment(System.getenv()).build();
+  }
+
+  /** Fails with {@code NOT_FOUND} if nothing is at {@code path}. */
+  public FileInfo lookup(String path) throws ListGuardException {
+    return Calls.awaitRead(lookupAsync(path));
+  }
+
+  public CompletableFuture<FileInfo> lookupAsync(String path) {
+    return callWithPath(
+        path, parsed -> namespace.lookup(parsed).thenApply(entry -> FileInfo.of(parsed, entry)));
+  }
+
+  public boolean exists(String path) throws ListGuardException {
+    return Calls.awaitRead(existsAsync(path));
+  }
+
+  public CompletableFuture<Boolean> existsAsync(String path) {
+    return callWithPath(
+        path,
+        parsed ->
+            Calls.recover(
+                namespace.lookup(parsed).thenApply(unused -> true),
+                ErrorCode.NOT_FOUND,
+                () -> completedFuture(false)));
+  }
+
+  /** Creates one directory. Fails with {@code ALREADY_EXISTS} if anything is at {@code path}. */
+  public void createDirectory(String path) throws ListGuardException {
+    Calls.awaitMutation(createDirectoryAsync(path));
+  }
+
+  public CompletableFuture<Void> createDirectoryAsync(String path) {
+    return callWithPath(path, parsed -> namespace.createDirectory(parsed).thenRun(() -> {}));
+  }
+
+  /** Creates each missing directory of {@code path}, one at a time. */
+  public void createDirectories(String path) throws ListGuardException {
+    Calls.awaitMutation(createDirectoriesAsync(path));
+  }
+
+  public CompletableFuture<Void> createDirectoriesAsync(String path) {
+    return callWithNewPath(path, parsed -> namespace.createDirectories(parsed).thenRun(() -> {}));
+  }
+
+  /** Writes a whole file. {@code content} must not change until the call has ended. */
+  public FileInfo put(String path, byte[] content, CreateOptions options)
+      throws ListGuardException {
+    return Calls.awaitMutation(putAsync(path, content, options));
+  }
+
+  public CompletableFuture<FileInfo> putAsync(String path, byte[] content, CreateOptions options) {
+    return callWithNewPath(
+        path,
+        parsed ->
+            creator
+                .stage(ByteBuffer.wrap(content), options.metadata())
+                .thenCompose(object -> creator.commit(parsed, null, object, options)));
+  }
+
+  /** Starts a file, which stays invisible until the stream is closed. */
+  public ListGuardOutputStream create(String path, CreateOptions options)
+      throws ListGuardException {
+    return new ListGuardOutputStream(Calls.awaitMutation(createAsync(path, options)));
+  }
+
+  public CompletableFuture<Upload> createAsync(String path, CreateOptions options) {
+    return callWithNewPath(
+        path,
+        parsed ->
+            namespace
+                .resolveDirectory(parsed.getParent(), options.createParents())
+                .thenApply(parent -> new Upload(creator, parsed, parent, options, partSize)));
+  }
+
+  /**
+   * Returns a key that the caller may write once, with its own store client, and then pass to
+   * {@link #commitStagedAsync} of any client with the same token. The key's lease is renewed until
+   * {@code upload} completes.
+   */
+  public CompletableFuture<String> allocateStagingKeyAsync(CompletableFuture<?> upload) {
+    return Calls.start(() -> creator.leases().allocateKey(upload));
+  }
+
+  public CompletableFuture<FileInfo> commitStagedAsync(
+      String path, StagedObject object, CreateOptions options) {
+    return callWithNewPath(path, parsed -> creator.commit(parsed, null, object, options));
+  }
+
+  /** Reads a whole file. */
+  public byte[] get(String path) throws ListGuardException {
+    return Calls.awaitRead(getAsync(path));
+  }
+
+  public CompletableFuture<byte[]> getAsync(String path) {
+    CompletableFuture<byte[]> content = openAsync(path).thenCompose(ListGuardClient::readAllBytes);
+    return Calls.start(
+        () ->
+            Futures.recover(
+                content,
+                NotAppliedException.class,
+                e -> e.getCode() == ErrorCode.PRECONDITION_FAILED ? getAsync(path) : content));
+  }
+
+  private static CompletableFuture<byte[]> readAllBytes(OpenFile file) {
+    FileInfo info = file.getInfo();
+    if (info.length() > MAX_ARRAY_LENGTH) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The " + info.length() + " bytes of " + info.path() + " fit no array; use open()");
+    }
+    byte[] content = new byte[(int) info.length()];
+    return file.read(0, ByteBuffer.wrap(content)).thenApply(unused -> content);
+  }
+
+  /** Opens the current version of a file. */
+  public ListGuardInputStream open(String path) throws ListGuardException {
+    return new ListGuardInputStream(Calls.awaitRead(openAsync(path)));
+  }
+
+  public CompletableFuture<OpenFile> openAsync(String path) {
+    return callWithPath(
+        path,
+        parsed ->
+            namespace.lookup(parsed).thenApply(entry -> new OpenFile(fileContext, parsed, entry)));
+  }
+
+  /** Atomically moves a file or directory to exactly {@code destination}, which must not exist. */
+  public void rename(String source, String destination) throws ListGuardException {
+    rename(source, destination, /* overwrite= */ false);
+  }
+
+  /** With {@code overwrite}, a file may replace a file, and a directory an empty directory. */
+  public void rename(String source, String destination, boolean overwrite)
+      throws ListGuardException {
+    Calls.awaitMutation(renameAsync(source, destination, overwrite));
+  }
+
+  public CompletableFuture<Void> renameAsync(String source, String destination) {
+    return renameAsync(source, destination, /* overwrite= */ false);
+  }
+
+  public CompletableFuture<Void> renameAsync(String source, String destination, boolean overwrite) {
+    return applyAsync(new Batch().rename(source, destination, overwrite));
+  }
+
+  /** Fails with {@code NOT_FOUND} if nothing is at {@code path}. */
+  public void delete(String path, DeleteMode mode) throws ListGuardException {
+    Calls.awaitMutation(deleteAsync(path, mode));
+  }
+
+  public CompletableFuture<Void> deleteAsync(String path, DeleteMode mode) {
+    return applyAsync(new Batch().delete(path, mode));
+  }
+
+  /** Applies all operations of {@code batch} at one instant, or none of them. */
+  public void apply(Batch batch) throws ListGuardException {
+    Calls.awaitMutation(applyAsync(batch));
+  }
+
+  public CompletableFuture<Void> applyAsync(Batch batch) {
+    return batch.getOperationCount() == 0
+        ? completedFuture(null)
+        : Calls.start(
+            () ->
+                namespace.apply(Mutation.of(batch), /* createParents= */ false).thenRun(() -> {}));
+  }
+
+  /** Sends an operator's request. It is repeated on another node if its node fails. */
+  public AdminResponse sendAdmin(AdminRequest request, Duration timeout) throws ListGuardException {
+    return Calls.awaitMutation(sendAdminAsync(request, timeout));
+  }
+
+  public CompletableFuture<AdminResponse> sendAdminAsync(AdminRequest request, Duration timeout) {
+    return sendUnhedged(Request.newBuilder().setAdmin(request), timeout, Response::getAdmin);
+  }
+
+  /** Sends a request about import or convergence, as {@link #sendAdmin} does. */
+  public OverlayResponse sendOverlay(OverlayRequest request, Duration timeout)
+      throws ListGuardException {
+    return Calls.awaitMutation(sendOverlayAsync(request, timeout));
+  }
+
+  public CompletableFuture<OverlayResponse> sendOverlayAsync(
+      OverlayRequest request, Duration timeout) {
+    return sendUnhedged(Request.newBuilder().setOverlay(request), timeout, Response::getOverlay);
+  }
+
+  private <T> CompletableFuture<T> sendUnhedged(
+      Request.Builder request, Duration timeout, Function<Response, T> getBody) {
+    var policy =
+        RetryPolicy.forMutation(sender.getScheduler().nanoTime() + timeout.toNanos(), timeout);
+    return Calls.start(
+        () -> sender.send(request, policy).thenApply(reply -> getBody.apply(reply.message())));
+  }
+
+  private static <T> CompletableFuture<T> callWithPath(
+      String path, Function<NamespacePath, CompletableFuture<T>> action) {
+    return Calls.start(() -> action.apply(NamespacePath.parse(path)));
+  }
+
+  private static <T> CompletableFuture<T> callWithNewPath(
+      String path, Function<NamespacePath, CompletableFuture<T>> action) {
+    return callWithPath(
+        path,
+        parsed -> {
+          parsed.checkCreatable();
+          return action.apply(parsed);
+        });
+  }
+
+  /** Fails the calls in flight. A scheduler or store that was passed to the builder stays open. */
+  @Override
+  public void close() {
+    sender.close();
+    store.close();
+  }
+}

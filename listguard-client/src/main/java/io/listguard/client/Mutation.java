@@ -1,0 +1,116 @@
+package io.listguard.client;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.CreateFile;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.MutationBatch;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Rename;
+import io.listguard.protocol.wire.RequestId;
+import io.listguard.protocol.wire.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A mutation with valid paths that is not yet bound to parent directories or a request id. */
+final class Mutation {
+  /** Added to the timeouts for each path, so that a large batch is neither hedged nor abandoned. */
+  private static final long PROCESSING_NANOS_PER_PATH = 500_000;
+
+  private final MutationRequest.Builder request = MutationRequest.newBuilder();
+  private final Map<NamespacePath, List<Target.Builder>> targetsByParent = new LinkedHashMap<>();
+  private final List<String> removedPaths = new ArrayList<>();
+  private int pathCount;
+
+  private Mutation() {}
+
+  static Mutation createFile(NamespacePath path, FileEntry file, CreateOptions options) {
+    var mutation = new Mutation();
+    CreateFile.Builder create = mutation.request.getCreateFileBuilder();
+    create.setFile(file).setOverwrite(options.overwrite());
+    if (options.expectedEtag() != null) {
+      create.setExpectedEtag(options.expectedEtag());
+    }
+    mutation.addTarget(create.getTargetBuilder(), path);
+    return mutation;
+  }
+
+  static Mutation createDirectory(NamespacePath path) {
+    var mutation = new Mutation();
+    mutation.addTarget(mutation.request.getCreateDirectoryBuilder().getTargetBuilder(), path);
+    return mutation;
+  }
+
+  static Mutation of(Batch batch) {
+    var mutation = new Mutation();
+    MutationRequest.Builder request = mutation.request;
+    MutationBatch.Builder operations =
+        batch.getOperationCount() == 1 ? null : request.getBatchBuilder();
+    for (Batch.Deletion deletion : batch.getDeletions()) {
+      mutation.addDelete(
+          operations == null ? request.getDeleteBuilder() : operations.addDeletesBuilder(),
+          deletion);
+    }
+    for (Batch.Move move : batch.getMoves()) {
+      mutation.addRename(
+          operations == null ? request.getRenameBuilder() : operations.addRenamesBuilder(), move);
+    }
+    return mutation;
+  }
+
+  private void addDelete(Delete.Builder delete, Batch.Deletion deletion) {
+    delete
+        .setRecursive(deletion.mode() == DeleteMode.RECURSIVE)
+        .setExpectedKind(
+            switch (deletion.mode()) {
+              case FILE -> Delete.Kind.FILE;
+              case EMPTY_DIRECTORY -> Delete.Kind.DIRECTORY;
+              case FILE_OR_EMPTY_DIRECTORY, RECURSIVE -> Delete.Kind.ANY;
+            });
+    addRemovedTarget(delete.getTargetBuilder(), deletion.path());
+  }
+
+  private void addRename(Rename.Builder rename, Batch.Move move) {
+    rename.setOverwrite(move.overwrite());
+    addRemovedTarget(rename.getSourceBuilder(), move.source());
+    addTarget(rename.getDestinationBuilder(), NamespacePath.parse(move.destination()));
+  }
+
+  private void addRemovedTarget(Target.Builder target, String path) {
+    addTarget(target, NamespacePath.parse(path));
+    removedPaths.add(target.getPath());
+  }
+
+  private void addTarget(Target.Builder target, NamespacePath path) {
+    targetsByParent
+        .computeIfAbsent(path.getParent(), unused -> new ArrayList<>())
+        .add(target.setPath(path.toString()));
+    pathCount++;
+  }
+
+  List<NamespacePath> getParents() {
+    return List.copyOf(targetsByParent.keySet());
+  }
+
+  List<String> getRemovedPaths() {
+    return removedPaths;
+  }
+
+  Duration getProcessingTime() {
+    return Duration.ofNanos(PROCESSING_NANOS_PER_PATH * pathCount);
+  }
+
+  /** Returns the request, given one resolved directory for each of {@link #getParents}. */
+  MutationRequest bind(RequestId requestId, List<ResolvedDirectory> parents) {
+    for (ResolvedDirectory parent : parents) {
+      for (Target.Builder target : Objects.requireNonNull(targetsByParent.get(parent.path()))) {
+        target.setParent(parent.handle());
+      }
+    }
+    return request.setRequestId(requestId).build();
+  }
+}

@@ -1,0 +1,225 @@
+package io.listguard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import io.listguard.client.transport.RequestSender;
+import io.listguard.client.transport.RequestSender.ClusterTime;
+import io.listguard.client.transport.RetryPolicy;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.LookupRequest;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.RequestId;
+import io.listguard.protocol.wire.ResolveRequest;
+import io.listguard.protocol.wire.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lookups and mutations.
+ *
+ * <p>Invariant: a mutation gets a new request id only after the previous id is known not to have
+ * been applied, so one call applies it at most once.
+ */
+final class NamespaceClient {
+  private static final Duration MAX_TIMESTAMP_AGE = Duration.ofSeconds(30);
+  private static final int MAX_CONCURRENT_RESOLUTIONS = 128;
+
+  private final RequestSender sender;
+  private final Scheduler scheduler;
+  private final HandleCache handles = new HandleCache();
+
+  NamespaceClient(RequestSender sender) {
+    this.sender = sender;
+    this.scheduler = sender.getScheduler();
+  }
+
+  CompletableFuture<Entry> lookup(NamespacePath path) {
+    return sender
+        .send(Request.newBuilder().setLookup(LookupRequest.newBuilder().setPath(path.toString())))
+        .thenApply(reply -> reply.message().getLookup());
+  }
+
+  /** Returns the directory that {@code path} leads to at some instant during the call. */
+  CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
+    return resolve(path, createMissing, sender.createDeadline());
+  }
+
+  CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
+    return createDirectory(path, /* createParents= */ false, sender.createDeadline());
+  }
+
+  private CompletableFuture<ResolvedDirectory> createDirectory(
+      NamespacePath path, boolean createParents, long deadline) {
+    path.checkCreatable();
+    return resolveAndApply(Mutation.createDirectory(path), createParents, deadline)
+        .thenApply(
+            response ->
+                handles.add(
+                    new ResolvedDirectory(
+                        path,
+                        response.getMutation().getCreatedDirectory(),
+                        response.getIncarnation())));
+  }
+
+  /** Creates the missing directories of {@code path}, with the likelier request first. */
+  CompletableFuture<ResolvedDirectory> createDirectories(NamespacePath path) {
+    boolean probablyAbsent =
+        !path.isRoot() && handles.get(path) == null && handles.get(path.getParent()) != null;
+    return probablyAbsent
+        ? createUnlessPresent(path, sender.createDeadline())
+        : resolveDirectory(path, /* createMissing= */ true);
+  }
+
+  /** Applies {@code mutation} in the directories that its paths lead to during the call. */
+  CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
+    return resolveAndApply(
+        mutation, createParents, sender.createDeadline() + mutation.getProcessingTime().toNanos());
+  }
+
+  /** Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. */
+  CompletableFuture<Response> applyIn(ResolvedDirectory parent, Mutation mutation) {
+    return send(mutation, List.of(parent), sender.createDeadline());
+  }
+
+  private CompletableFuture<ResolvedDirectory> resolve(
+      NamespacePath path, boolean createMissing, long deadline) {
+    var request =
+        Request.newBuilder().setResolve(ResolveRequest.newBuilder().setPath(path.toString()));
+    CompletableFuture<ResolvedDirectory> resolved =
+        sender
+            .send(request, RetryPolicy.forRead(deadline))
+            .thenApply(RpcMessage::message)
+            .thenApply(
+                response ->
+                    handles.add(
+                        new ResolvedDirectory(
+                            path, response.getResolve(), response.getIncarnation())));
+    return createMissing
+        ? Calls.recover(resolved, ErrorCode.NOT_FOUND, () -> createUnlessPresent(path, deadline))
+        : resolved;
+  }
+
+  private CompletableFuture<ResolvedDirectory> createUnlessPresent(
+      NamespacePath path, long deadline) {
+    return Calls.recover(
+        createDirectory(path, /* createParents= */ true, deadline),
+        ErrorCode.ALREADY_EXISTS,
+        () -> resolve(path, /* createMissing= */ true, deadline));
+  }
+
+  private CompletableFuture<Response> resolveAndApply(
+      Mutation mutation, boolean createParents, long deadline) {
+    List<NamespacePath> parents = mutation.getParents();
+    return resolveThroughCache(parents, createParents, deadline)
+        .thenCompose(
+            resolved ->
+                Futures.recover(
+                    send(mutation, resolved, deadline),
+                    RequestException.class,
+                    refusal -> {
+                      if (!isStaleBinding(refusal.getCode())) {
+                        throw refusal;
+                      }
+                      parents.forEach(parent -> handles.removeSubtree(parent.toString()));
+                      return resolveAndApply(mutation, createParents, deadline);
+                    }));
+  }
+
+  private static boolean isStaleBinding(ErrorCode code) {
+    return code == ErrorCode.DIRECTORY_MOVED
+        || code == ErrorCode.WRONG_INCARNATION
+        || code == ErrorCode.REQUEST_EXPIRED;
+  }
+
+  private CompletableFuture<List<ResolvedDirectory>> resolveThroughCache(
+      List<NamespacePath> paths, boolean createMissing, long deadline) {
+    List<ResolvedDirectory> resolved = new ArrayList<>(paths.size());
+    List<NamespacePath> misses = new ArrayList<>();
+    long incarnation = sender.getClusterTime().incarnation();
+    for (NamespacePath path : paths) {
+      ResolvedDirectory cached = handles.get(path);
+      if (cached != null && cached.incarnation() == incarnation) {
+        resolved.add(cached);
+      } else {
+        misses.add(path);
+      }
+    }
+    if (misses.isEmpty()) {
+      return completedFuture(resolved);
+    }
+    Iterator<List<NamespacePath>> groups =
+        Lists.partition(misses, MAX_CONCURRENT_RESOLUTIONS).iterator();
+    return Futures.repeatWhile(
+            () ->
+                Futures.mapAll(groups.next(), path -> resolve(path, createMissing, deadline))
+                    .thenAccept(resolved::addAll)
+                    .thenApply(unused -> groups.hasNext()))
+        .thenApply(unused -> resolved);
+  }
+
+  private CompletableFuture<Response> send(
+      Mutation mutation, List<ResolvedDirectory> parents, long deadline) {
+    return getRecentTime(parents.get(0).path(), deadline)
+        .thenCompose(
+            time -> {
+              if (scheduler.nanoTime() - deadline >= 0) {
+                throw new RequestException(
+                    ErrorCode.UNAVAILABLE, "Timed out while resolving " + parents.get(0).path());
+              }
+              return sender.send(
+                  createRequest(mutation, parents, time),
+                  RetryPolicy.forMutation(deadline, mutation.getProcessingTime()));
+            })
+        .thenApply(
+            reply -> {
+              mutation.getRemovedPaths().forEach(handles::removeSubtree);
+              return reply.message();
+            });
+  }
+
+  private Request.Builder createRequest(
+      Mutation mutation, List<ResolvedDirectory> parents, ClusterTime time) {
+    for (ResolvedDirectory parent : parents) {
+      if (parent.incarnation() != time.incarnation()) {
+        throw new RequestException(
+            ErrorCode.WRONG_INCARNATION,
+            "The cluster was restored after " + parent.path() + " was resolved");
+      }
+    }
+    RequestId requestId =
+        RequestId.newBuilder()
+            .setTimestamp(time.timestamp())
+            .setRandomHigh(scheduler.getRandom().nextLong())
+            .setRandomLow(scheduler.getRandom().nextLong())
+            .build();
+    return Request.newBuilder()
+        .setIncarnation(time.incarnation())
+        .setMutation(mutation.bind(requestId, parents));
+  }
+
+  /** After an idle period, any answer about {@code path} brings a timestamp, even a failure. */
+  private CompletableFuture<ClusterTime> getRecentTime(NamespacePath path, long deadline) {
+    ClusterTime known = sender.getClusterTime();
+    if (scheduler.nanoTime() - known.receivedNanos() < MAX_TIMESTAMP_AGE.toNanos()) {
+      return completedFuture(known);
+    }
+    return Futures.recover(
+        resolve(path, /* createMissing= */ false, deadline)
+            .thenApply(unused -> sender.getClusterTime()),
+        RequestException.class,
+        failure ->
+            sender.getClusterTime().equals(known)
+                ? CompletableFuture.failedFuture(failure)
+                : completedFuture(sender.getClusterTime()));
+  }
+}

@@ -1,0 +1,140 @@
+package io.listguard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * One version of a file. It is thread-safe and holds no resources.
+ *
+ * <p>Invariant: every read is conditional on the ETag of an object that the index named for this
+ * version, so it returns this version's bytes or fails. The object remains for a grace period after
+ * the file was renamed, deleted or replaced; then reads fail with {@code NOT_FOUND} or {@code
+ * PRECONDITION_FAILED}.
+ */
+public final class OpenFile {
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(20);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+
+  /** The services that all open files of a client share. */
+  record Context(
+      Scheduler scheduler,
+      NamespaceClient namespace,
+      Supplier<ObjectStore> store,
+      Duration storeTimeout) {}
+
+  private final Context context;
+  private final NamespacePath path;
+  private final FileInfo info;
+  private volatile FileEntry location;
+
+  OpenFile(Context context, NamespacePath path, Entry entry) {
+    if (!entry.hasFile()) {
+      throw new RequestException(ErrorCode.IS_A_DIRECTORY, path + " is a directory");
+    }
+    this.context = context;
+    this.path = path;
+    this.info = FileInfo.of(path, entry);
+    this.location = entry.getFile();
+  }
+
+  public FileInfo getInfo() {
+    return info;
+  }
+
+  /**
+   * Reads from {@code offset} until {@code destination} is full or the file ends, and returns the
+   * byte count.
+   */
+  public CompletableFuture<Integer> read(long offset, ByteBuffer destination) {
+    return Calls.start(
+        () ->
+            getRangeLength(offset, destination.remaining()) == 0
+                ? completedFuture(0)
+                : accessObject(
+                    (key, etag) ->
+                        context.store().get().readObject(key, etag, offset, destination)));
+  }
+
+  /** Opens one transfer of at most {@code length} bytes. The stream blocks and must be closed. */
+  public CompletableFuture<InputStream> openRange(long offset, long length) {
+    return Calls.start(
+        () -> {
+          long count = getRangeLength(offset, length);
+          return count == 0
+              ? completedFuture(InputStream.nullInputStream())
+              : accessObject(
+                  (key, etag) -> context.store().get().openObject(key, etag, offset, count));
+        });
+  }
+
+  private long getRangeLength(long offset, long length) {
+    if (offset < 0 || length < 0) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset " + offset + " and length " + length + " must not be negative");
+    }
+    return Math.max(0, Math.min(length, info.length() - offset));
+  }
+
+  private <T> CompletableFuture<T> accessObject(
+      BiFunction<String, String, CompletableFuture<T>> request) {
+    return accessObject(
+        request, 0, context.scheduler().nanoTime() + context.storeTimeout().toNanos());
+  }
+
+  private <T> CompletableFuture<T> accessObject(
+      BiFunction<String, String, CompletableFuture<T>> request, int attempt, long deadline) {
+    FileEntry tried = location;
+    String etag = tried.getObjectEtag().isEmpty() ? tried.getEtag() : tried.getObjectEtag();
+    return Futures.recover(
+        request.apply(tried.getObjectKey(), etag),
+        ObjectStoreException.class,
+        failure -> {
+          if (!isMovedOrLagging(failure) || context.scheduler().nanoTime() - deadline >= 0) {
+            throw failure;
+          }
+          return context
+              .namespace()
+              .lookup(path)
+              .thenCompose(entry -> relocate(entry, tried, attempt))
+              .thenCompose(unused -> accessObject(request, attempt + 1, deadline));
+        });
+  }
+
+  private static boolean isMovedOrLagging(ObjectStoreException failure) {
+    return switch (failure.getKind()) {
+      case NOT_FOUND, PRECONDITION_FAILED, INVALID_RANGE -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Adopts the location in {@code entry}, and waits for the store if that is the one that failed.
+   */
+  private CompletableFuture<Void> relocate(Entry entry, FileEntry tried, int attempt) {
+    FileEntry current = entry.getFile();
+    if (!current.getEtag().equals(info.etag()) || current.getLength() != info.length()) {
+      throw new RequestException(
+          ErrorCode.PRECONDITION_FAILED, path + " was replaced after it was opened");
+    }
+    location = current;
+    return current.equals(tried)
+        ? Futures.backOff(context.scheduler(), attempt, INITIAL_DELAY, MAX_DELAY)
+        : completedFuture(null);
+  }
+}

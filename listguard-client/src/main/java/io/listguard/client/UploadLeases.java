@@ -1,0 +1,90 @@
+package io.listguard.client;
+
+import io.listguard.client.transport.RequestSender;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.UploadLease;
+import io.listguard.protocol.wire.UploadLeaseRequest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Issues staging keys. All uploads that start in the first third of a lease share it, and only an
+ * unfinished upload renews it, so the index can collect abandoned objects while the client runs.
+ */
+final class UploadLeases {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadLeases.class);
+
+  private final RequestSender sender;
+  private final Scheduler scheduler;
+  private @Nullable CompletableFuture<UploadLease> currentLease;
+  private long requestedNanos;
+
+  UploadLeases(RequestSender sender) {
+    this.sender = sender;
+    this.scheduler = sender.getScheduler();
+  }
+
+  /** Returns a new key, and renews its lease until {@code upload} completes. */
+  CompletableFuture<String> allocateKey(CompletableFuture<?> upload) {
+    return getLease()
+        .thenApply(
+            lease -> {
+              scheduleRenewal(lease, upload);
+              return lease.getKeyPrefix()
+                  + HexFormat.of().toHexDigits(scheduler.getRandom().nextLong());
+            });
+  }
+
+  /** Makes the next key use a new lease. */
+  synchronized void discardLease() {
+    currentLease = null;
+  }
+
+  private synchronized CompletableFuture<UploadLease> getLease() {
+    CompletableFuture<UploadLease> lease = currentLease;
+    long now = scheduler.nanoTime();
+    if (lease == null
+        || (lease.isDone()
+            && (lease.isCompletedExceptionally()
+                || now - requestedNanos > getRenewalInterval(lease.join()).toNanos()))) {
+      requestedNanos = now;
+      lease = requestLease(0);
+      currentLease = lease;
+    }
+    return lease;
+  }
+
+  private void scheduleRenewal(UploadLease lease, CompletableFuture<?> upload) {
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            getRenewalInterval(lease),
+            () -> {
+              if (!sender.isClosed()) {
+                scheduleRenewal(lease, upload);
+                Futures.addCallback(
+                    requestLease(lease.getLeaseId()),
+                    unused -> {},
+                    failure -> LOG.warn("Cannot renew lease {}", lease.getLeaseId(), failure));
+              }
+            });
+    Futures.addCallback(upload, unused -> timer.cancel(), unused -> timer.cancel());
+  }
+
+  private CompletableFuture<UploadLease> requestLease(long leaseId) {
+    var request = UploadLeaseRequest.newBuilder().setLeaseId(leaseId);
+    return sender
+        .send(Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setUploadLease(request)))
+        .thenApply(reply -> reply.message().getOverlay().getUploadLease());
+  }
+
+  private static Duration getRenewalInterval(UploadLease lease) {
+    return Duration.ofMillis(lease.getDurationMillis() / 3);
+  }
+}

@@ -1,0 +1,195 @@
+package io.listguard.client.transport;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one request, at most one at a time on each node. All carry the same bytes.
+ *
+ * <p>Invariant: a request with an effect fails with a code other than {@code OUTCOME_UNKNOWN} only
+ * if that failure is its logged result, or if every attempt has ended and was refused or never
+ * sent. No attempt starts after that decision.
+ */
+final class RetriedCall {
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(200);
+  private static final Duration MAX_OVERLOAD_DELAY = Duration.ofSeconds(1);
+
+  private final RequestSender sender;
+  private final Scheduler scheduler;
+  private final RpcMessage<Request> request;
+  private final RetryPolicy policy;
+  private final int nodeCount;
+  private final int firstNode;
+  private final CompletableFuture<RpcMessage<Response>> result = new CompletableFuture<>();
+
+  private final BitSet pendingNodes = new BitSet();
+  private int nextNode;
+  private int failureCount;
+  private boolean mayHaveApplied;
+  private boolean decided;
+  private @Nullable Failure permanentFailure;
+  private Scheduler.@Nullable Timer nextAttempt;
+
+  RetriedCall(RequestSender sender, RpcMessage<Request> request, RetryPolicy policy) {
+    this.sender = sender;
+    this.scheduler = sender.getScheduler();
+    this.request = request;
+    this.policy = policy;
+    this.nodeCount = sender.getChannels().size();
+    this.firstNode = sender.getPreferredNode();
+    this.nextNode = firstNode;
+  }
+
+  CompletableFuture<RpcMessage<Response>> start() {
+    startAttempt();
+    return result;
+  }
+
+  private void startAttempt() {
+    int node;
+    long remainingNanos = getRemainingNanos();
+    synchronized (this) {
+      boolean hedging = !pendingNodes.isEmpty();
+      if (decided
+          || permanentFailure != null
+          || pendingNodes.cardinality() == nodeCount
+          || (hedging && remainingNanos <= 0)) {
+        return;
+      }
+      node = pendingNodes.nextClearBit(nextNode);
+      node = node < nodeCount ? node : pendingNodes.nextClearBit(0);
+      pendingNodes.set(node);
+      nextNode = (node + 1) % nodeCount;
+      scheduleAttempt(policy.hedgeDelay().multipliedBy(pendingNodes.cardinality()));
+    }
+    sendAttempt(node, Duration.ofNanos(Math.max(1, remainingNanos)));
+  }
+
+  private void sendAttempt(int node, Duration timeout) {
+    Futures.addCallback(
+        sender.getChannels().get(node).call(RpcService.CLIENT, request, Response.parser(), timeout),
+        reply -> handleReply(node, reply),
+        cause ->
+            handleFailure(
+                node,
+                cause instanceof RequestException refusal
+                    ? refusal.getFailure()
+                    : new RequestException(ErrorCode.OUTCOME_UNKNOWN, cause.toString())
+                        .getFailure()));
+  }
+
+  private void handleReply(int node, RpcMessage<Response> reply) {
+    Response response = reply.message();
+    if (!response.hasFailure() || !isRetryable(response.getFailure())) {
+      sender.recordClusterTime(response);
+      if (node != firstNode) {
+        sender.preferNode(node);
+      }
+    }
+    if (response.hasFailure()) {
+      handleFailure(node, response.getFailure());
+    } else if (markDecided()) {
+      result.complete(reply);
+    }
+  }
+
+  private void handleFailure(int node, Failure failure) {
+    Failure outcome = recordFailure(node, failure);
+    if (outcome != null) {
+      result.completeExceptionally(new RequestException(outcome));
+    }
+  }
+
+  /** Returns the outcome of the call if {@code failure} decides it. */
+  private synchronized @Nullable Failure recordFailure(int node, Failure failure) {
+    pendingNodes.clear(node);
+    mayHaveApplied |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    if (decided) {
+      return null;
+    }
+    if (!isRetryable(failure)) {
+      if (failure.getLogged() || !policy.hasEffect()) {
+        markDecided();
+        return failure;
+      }
+      permanentFailure = failure;
+    }
+    Duration delay = getRetryDelay(failure.getCode(), failureCount++);
+    // The last attempt needs time for its reply, or it would turn a refusal into an unknown
+    // outcome.
+    if (permanentFailure == null
+        && !sender.isClosed()
+        && delay.plus(MAX_FAILOVER_DELAY).toNanos() < getRemainingNanos()) {
+      if (failure.getCode() == ErrorCode.OVERLOADED && failureCount % nodeCount != 0) {
+        nextNode = node;
+      }
+      scheduleAttempt(delay);
+      return null;
+    }
+    if (!pendingNodes.isEmpty()) {
+      return null;
+    }
+    markDecided();
+    return summarizeFailures(permanentFailure == null ? failure : permanentFailure);
+  }
+
+  private Failure summarizeFailures(Failure last) {
+    Failure.Builder summary = last.toBuilder();
+    if (mayHaveApplied && policy.hasEffect()) {
+      summary
+          .setCode(ErrorCode.OUTCOME_UNKNOWN)
+          .setMessage("The request may have been applied. Last failure: " + last.getMessage());
+    } else if (last.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      summary.setCode(ErrorCode.UNAVAILABLE);
+    }
+    return summary.build();
+  }
+
+  private Duration getRetryDelay(ErrorCode code, int attempt) {
+    boolean overloaded = code == ErrorCode.OVERLOADED || code == ErrorCode.STORE_UNAVAILABLE;
+    return Futures.getBackOffDelay(
+        scheduler, attempt, INITIAL_DELAY, overloaded ? MAX_OVERLOAD_DELAY : MAX_FAILOVER_DELAY);
+  }
+
+  private static boolean isRetryable(Failure failure) {
+    return switch (failure.getCode()) {
+      case OVERLOADED, UNAVAILABLE, STORE_UNAVAILABLE, OUTCOME_UNKNOWN -> !failure.getLogged();
+      default -> false;
+    };
+  }
+
+  private long getRemainingNanos() {
+    return policy.deadlineNanos() - scheduler.nanoTime();
+  }
+
+  private void scheduleAttempt(Duration delay) {
+    cancelAttempt();
+    nextAttempt = scheduler.schedule(delay, this::startAttempt);
+  }
+
+  private void cancelAttempt() {
+    if (nextAttempt != null) {
+      nextAttempt.cancel();
+    }
+  }
+
+  /** Returns false if the call was decided already. */
+  private synchronized boolean markDecided() {
+    boolean first = !decided;
+    decided = true;
+    cancelAttempt();
+    return first;
+  }
+}
