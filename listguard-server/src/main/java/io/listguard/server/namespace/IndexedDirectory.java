@@ -1,5 +1,6 @@
 package io.listguard.server.namespace;
 
+import com.google.common.collect.ImmutableList;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.DirectoryHandle;
@@ -26,6 +27,16 @@ public record IndexedDirectory(
 
   public long getId() {
     return entry.getDirectory().getDirectoryId();
+  }
+
+  /** Returns the subdirectory whose entry at {@code name} is {@code child}. */
+  public IndexedDirectory resolveChild(String name, Entry child) {
+    DirectoryEntry directory = child.getDirectory();
+    return new IndexedDirectory(
+        path.resolve(name),
+        child,
+        ImmutableList.<Long>builder().addAll(pathIds).add(directory.getDirectoryId()).build(),
+        pathToken + directory.getRenameToken());
   }
 
   DirectoryHandle.Builder toHandle(long timestamp) {

@@ -71,8 +71,22 @@ public final class StoreView {
    */
   public CompletableFuture<Void> listChildren(
       String prefix, Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
+    return listChildren(prefix, "", visitor);
+  }
+
+  /** Visits only the children whose names start with {@code namePrefix}. */
+  public CompletableFuture<Void> listChildren(
+      String prefix,
+      String namePrefix,
+      Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
     return listPages(
-        ListRequest.ofDirectory(prefix), page -> visitor.apply(getChildren(prefix, page)));
+        ListRequest.ofDirectory(prefix + namePrefix),
+        page -> {
+          Map<String, Entry> children = getChildren(prefix, page);
+          // The suffix of a legacy marker can match where the directory's name does not.
+          children.keySet().removeIf(name -> !name.startsWith(namePrefix));
+          return visitor.apply(children);
+        });
   }
 
   /** Looks a key up by LIST, because the store may cache the 404 of a HEAD. */

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Snapshot reads of a directory's slots across its shards.
@@ -80,6 +81,31 @@ public final class DirectoryReader {
       long directoryId, long changedSince, long timestamp) {
     return readEveryShard(
         directoryId, timestamp, ShardQuery.newBuilder().setChangedSince(changedSince).build());
+  }
+
+  /**
+   * Reads the changes of one name, or of all if {@code name} is null. Each has the slot that the
+   * name's first write after {@code changedSince} left.
+   */
+  public CompletableFuture<DirectoryRead> getFirstWrites(
+      long directoryId, @Nullable String name, long changedSince, long timestamp) {
+    var query = ShardQuery.newBuilder().setChangedSince(changedSince).setFirstWrites(true);
+    if (name == null) {
+      return readEveryShard(directoryId, timestamp, query.build());
+    }
+    query.getGetBuilder().addNames(name);
+    return read(
+        directoryId,
+        timestamp,
+        0,
+        layout -> List.of(new ShardCall(layout.getPartition(name), query)));
+  }
+
+  /** Returns {@link DirectoryRead#merged}, without a read for a directory that never was. */
+  public CompletableFuture<Boolean> isMerged(long directoryId, long timestamp) {
+    return DirectoryIds.isBacked(directoryId)
+        ? getSlots(directoryId, List.of(), timestamp, timestamp).thenApply(DirectoryRead::merged)
+        : CompletableFuture.completedFuture(false);
   }
 
   /**

@@ -32,6 +32,7 @@ final class ShardReader {
   private final long directoryId;
   private final long timestamp;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private final Map<String, Slot> overwrittenFirstWrites = new LinkedHashMap<>();
   private String resumeAfter = "";
 
   private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
@@ -64,6 +65,7 @@ final class ShardReader {
     if (query.hasScan() || query.hasGet() || !changes.isEmpty()) {
       undoLaterWrites(changes);
     }
+    changes.putAll(overwrittenFirstWrites);
     slots.forEach(
         (name, slot) -> {
           if (query.hasGet()
@@ -109,7 +111,10 @@ final class ShardReader {
         directoryId,
         since,
         Math.min(timestamp, header.getLastChangeTimestamp()),
-        (unusedTimestamp, name, unusedSlot) -> {
+        (unusedTimestamp, name, replacedSlot) -> {
+          if (query.getFirstWrites() && changes.containsKey(name)) {
+            overwrittenFirstWrites.putIfAbsent(name, Rows.parse(Slot.parser(), replacedSlot));
+          }
           if (!query.hasGet() || slots.containsKey(name)) {
             changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
           }
