@@ -12,6 +12,8 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.server.listing.ListingConfig;
+import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.NamespaceService;
@@ -40,6 +42,7 @@ public final class IndexServices implements AutoCloseable {
   private final long incarnation;
   private final TransactionService transactions;
   private final NamespaceService namespace;
+  private final ListingService listings;
 
   /**
    * Creates the services.
@@ -75,6 +78,9 @@ public final class IndexServices implements AutoCloseable {
           public void recordChange(Transaction transaction, NamespaceChange change) {}
         };
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
+    listings =
+        new ListingService(
+            scheduler, namespace, ListingConfig.from(settings, createTransactionConfig(settings)));
   }
 
   private static TransactionConfig createTransactionConfig(Settings settings) {
@@ -140,6 +146,14 @@ public final class IndexServices implements AutoCloseable {
           toReply(
               namespace.mutate(request.getMutation(), principal.getTokenId()),
               Response.Builder::setMutation);
+      case LIST ->
+          listings
+              .list(request.getList())
+              .thenApply(
+                  reply ->
+                      new RpcMessage<>(
+                          Response.newBuilder().setList(reply.message()).build(),
+                          reply.attachments()));
       default ->
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());

@@ -8,6 +8,7 @@ import io.listguard.common.Setting;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcLimits;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.server.listing.ListingConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -136,6 +137,7 @@ public final class NodeSettings {
           .addAll(TlsSettings.ALL)
           .add(LAG_BOUND, LONGEST_REQUEST)
           .add(HISTORY_RETENTION, SPLIT_THRESHOLD, SPLIT_FAN_OUT)
+          .addAll(ListingConfig.SETTINGS)
           .add(MAX_CONNECTIONS, MAX_REQUEST_SIZE)
           .add(MAX_IN_FLIGHT_HEAP_PERCENT, MAX_CALLS_PER_CONNECTION)
           .add(AUDIT_LOG_SIZE)

@@ -1,0 +1,84 @@
+package io.listguard.server.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.ListContinuation;
+import io.listguard.protocol.wire.ListRequest;
+import io.listguard.server.transaction.Index;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Issues and checks continuation tokens. A token holds all its state, so any node accepts it.
+ *
+ * <p>Invariant: up to {@link #MAX_SNAPSHOT_AGE}, a token's snapshot stays readable for at least
+ * half the history retention after the token is issued. Short listings need no pin for that.
+ */
+final class ContinuationTokens {
+  /** A pin holds back the history of the whole index, so it is not renewed forever. */
+  private static final Duration MAX_SNAPSHOT_AGE = Duration.ofHours(6);
+
+  private final Index index;
+  private final ListingConfig config;
+
+  ContinuationTokens(Index index, ListingConfig config) {
+    this.index = index;
+    this.config = config;
+  }
+
+  /** Returns the content of the request's token. Its timestamp is 0 for a first page. */
+  ListContinuation parseToken(NamespacePath path, ListRequest request) {
+    if (request.getContinuationToken().isEmpty()) {
+      return ListContinuation.getDefaultInstance();
+    }
+    ListContinuation token;
+    try {
+      token = ListContinuation.parseFrom(request.getContinuationToken());
+    } catch (InvalidProtocolBufferException e) {
+      throw new RequestException(ErrorCode.INVALID_ARGUMENT, "continuation_token is malformed");
+    }
+    if (token.getQueryHash() != hashQuery(path, request) || token.getTimestamp() <= 0) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "continuation_token was not issued for this path, recursive and name_prefix");
+    }
+    if (token.getIncarnation() != config.incarnation()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, "continuation_token is from another cluster incarnation");
+    }
+    return token;
+  }
+
+  /** Returns the token for the entries after {@code page}, which {@code previous} led to. */
+  CompletableFuture<ByteString> issueToken(
+      NamespacePath path, ListRequest request, ListContinuation previous, Page page) {
+    long now = index.getLatestTimestamp();
+    long retentionNanos = config.historyRetention().toNanos();
+    var token =
+        ListContinuation.newBuilder()
+            .setIncarnation(config.incarnation())
+            .setQueryHash(hashQuery(path, request))
+            .setTimestamp(page.timestamp())
+            .setRetainedUntil(
+                Math.max(previous.getRetainedUntil(), page.timestamp() + retentionNanos))
+            .setLastKey(page.getLastKey());
+    if (token.getRetainedUntil() - now >= retentionNanos / 2
+        || now - page.timestamp() > MAX_SNAPSHOT_AGE.toNanos()) {
+      return CompletableFuture.completedFuture(token.build().toByteString());
+    }
+    return index
+        .pinSnapshot(page.timestamp(), config.historyRetention())
+        .thenApply(unused -> token.setRetainedUntil(now + retentionNanos).build().toByteString());
+  }
+
+  private static long hashQuery(NamespacePath path, ListRequest request) {
+    String query = path + "\0" + request.getRecursive() + request.getNamePrefix();
+    return Hashing.farmHashFingerprint64().hashString(query, UTF_8).asLong();
+  }
+}

@@ -1,0 +1,154 @@
+package io.listguard.server.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.DirectoryReader;
+import io.listguard.server.transaction.proto.NamedSlot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the index's entries of a directory in key order. The index sorts by name, so it returns the
+ * directory {@code a} before the file {@code a-b}, although the key {@code a/} is greater.
+ */
+final class IndexScanner {
+  private static final int MIN_BATCH_SIZE = 64;
+  private static final int FIRST_BATCH_SIZE = 2048;
+  private static final int MAX_BATCH_SIZE = 32_768;
+
+  /** Bounds the memory of decoded slots. First batches are exempt, so small listings never wait. */
+  private static final int MAX_CONCURRENT_LARGE_BATCHES = 8;
+
+  private final Scheduler scheduler;
+  private final DirectoryReader directories;
+  private final ConcurrencyLimiter largeBatches;
+
+  IndexScanner(Scheduler scheduler, DirectoryReader directories) {
+    this.scheduler = scheduler;
+    this.directories = directories;
+    largeBatches = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_LARGE_BATCHES);
+  }
+
+  /** Returns a scan that holds its first batch. Its futures complete on the scheduler. */
+  CompletableFuture<Scan> openScan(
+      long directoryId, KeyRange range, long timestamp, int entryLimit) {
+    var scan = new Scan(directoryId, range, timestamp);
+    List<String> skippedNames = findSkippedNames(range.firstKey);
+    CompletableFuture<Void> started =
+        skippedNames.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : directories
+                .getSlots(directoryId, skippedNames, timestamp, timestamp)
+                .thenAccept(scan::addEntries);
+    return started
+        .thenCompose(unused -> scan.readNextBatch(Math.min(entryLimit, FIRST_BATCH_SIZE)))
+        .thenApply(unused -> scan);
+  }
+
+  /** Returns the names up to {@code firstKey} whose keys may nevertheless be at least that key. */
+  private static List<String> findSkippedNames(String firstKey) {
+    List<String> names = new ArrayList<>();
+    for (int end = 1; end <= Math.min(firstKey.length(), NamespacePath.MAX_KEY_BYTES); end++) {
+      if (end == firstKey.length() || firstKey.charAt(end) <= '/') {
+        names.add(firstKey.substring(0, end));
+      }
+    }
+    return names;
+  }
+
+  final class Scan {
+    private final long directoryId;
+    private final KeyRange range;
+    private final long timestamp;
+    private List<Child> batch = List.of();
+    private List<Child> deferred = new ArrayList<>();
+    private @Nullable String resumeAfter;
+    private long slotCount;
+
+    private Scan(long directoryId, KeyRange range, long timestamp) {
+      this.directoryId = directoryId;
+      this.range = range;
+      this.timestamp = timestamp;
+      resumeAfter = range.firstKey;
+    }
+
+    /** Returns {@link DirectoryRead#slotCount}. */
+    long getSlotCount() {
+      return slotCount;
+    }
+
+    /** Returns the current batch, which may be empty. */
+    List<Child> getBatch() {
+      return batch;
+    }
+
+    boolean hasNextBatch() {
+      return resumeAfter != null;
+    }
+
+    /** Replaces the current batch. The caller needs at most {@code entryLimit} more children. */
+    CompletableFuture<Void> readNextBatch(int entryLimit) {
+      int size = Math.max(MIN_BATCH_SIZE, Math.min(entryLimit, MAX_BATCH_SIZE));
+      return size <= FIRST_BATCH_SIZE ? readBatch(size) : largeBatches.run(() -> readBatch(size));
+    }
+
+    /** Passes the current batch and all later ones to {@code visitor}. */
+    CompletableFuture<Void> forEachChild(Consumer<Child> visitor) {
+      return Futures.repeatWhile(
+          () -> {
+            batch.forEach(visitor);
+            batch = List.of();
+            return hasNextBatch()
+                ? readNextBatch(Integer.MAX_VALUE).thenApply(unused -> true)
+                : CompletableFuture.completedFuture(false);
+          });
+    }
+
+    private CompletableFuture<Void> readBatch(int size) {
+      String startAfter = Objects.requireNonNull(resumeAfter);
+      return directories
+          .scanPage(directoryId, /* tombstones= */ false, startAfter, size, timestamp)
+          .thenAcceptAsync(this::acceptPage, scheduler);
+    }
+
+    private void acceptPage(DirectoryRead page) {
+      addEntries(page);
+      slotCount = page.slotCount();
+      resumeAfter = page.resumeAfter();
+      List<Child> children = deferred;
+      children.sort(Child.KEY_ORDER);
+      int readyCount = children.size();
+      if (resumeAfter != null) {
+        byte[] lastName = resumeAfter.getBytes(UTF_8);
+        if (range.endsBelow(lastName)) {
+          resumeAfter = null;
+        }
+        // Names on later pages may sort below a key that is above the last name of this page.
+        while (readyCount > 0 && children.get(readyCount - 1).compareKeyTo(lastName) > 0) {
+          readyCount--;
+        }
+      }
+      batch = children.subList(0, readyCount);
+      deferred = new ArrayList<>(children.subList(readyCount, children.size()));
+    }
+
+    private void addEntries(DirectoryRead read) {
+      for (NamedSlot named : read.slots()) {
+        if (named.getSlot().hasEntry()) {
+          Child child = Child.of(named);
+          if (range.contains(child.entry().key())) {
+            deferred.add(child);
+          }
+        }
+      }
+    }
+  }
+}

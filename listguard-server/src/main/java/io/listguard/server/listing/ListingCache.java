@@ -1,0 +1,151 @@
+package io.listguard.server.listing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.Index;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The encoded listings of authoritative directories on one node.
+ *
+ * <p>Invariant: a snapshot equals its directory at every timestamp from {@code validFrom} through
+ * {@code validThrough}, and only a read of every shard at a timestamp extends it to that timestamp.
+ */
+final class ListingCache {
+  /** Loading a larger directory would delay its first page by seconds. */
+  private static final long MAX_SLOT_COUNT = 2_000_000;
+
+  private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
+
+  private record Key(long directoryId, boolean includeEtags) {}
+
+  static final class Snapshot {
+    final EncodedListing listing;
+    final long validFrom;
+    private volatile long validThrough;
+
+    private Snapshot(EncodedListing listing, long validFrom, long validThrough) {
+      this.listing = listing;
+      this.validFrom = validFrom;
+      this.validThrough = validThrough;
+    }
+
+    private int estimateBytes() {
+      return Ints.saturatedCast(
+          listing.byteCount + (listing.blocks.size() + 1L) * OVERHEAD_BYTES_PER_BLOCK);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Index index;
+  private final IndexScanner scanner;
+  private final Cache<Key, Snapshot> snapshots;
+  private final SharedReads<Key, Optional<Snapshot>> refreshes;
+
+  ListingCache(Scheduler scheduler, Index index, IndexScanner scanner, long maxBytes) {
+    this.scheduler = scheduler;
+    this.index = index;
+    this.scanner = scanner;
+    refreshes = new SharedReads<>(index);
+    snapshots =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .weigher((Key key, Snapshot snapshot) -> snapshot.estimateBytes())
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /**
+   * Returns a snapshot that is valid at {@code timestamp} or at a later {@code validFrom}. The
+   * result is empty if the directory is merged or too large.
+   */
+  CompletableFuture<Optional<Snapshot>> getSnapshot(
+      long directoryId, boolean includeEtags, long timestamp) {
+    var key = new Key(directoryId, includeEtags);
+    Snapshot cached = snapshots.getIfPresent(key);
+    return cached != null && cached.validThrough >= timestamp
+        ? CompletableFuture.completedFuture(Optional.of(cached))
+        : refreshes.joinRead(key, timestamp, latest -> refreshSnapshot(key, latest));
+  }
+
+  /** Returns the listing at exactly {@code timestamp}, if the cache has it. */
+  Optional<EncodedListing> findListing(long directoryId, boolean includeEtags, long timestamp) {
+    return Optional.ofNullable(snapshots.getIfPresent(new Key(directoryId, includeEtags)))
+        .filter(cached -> cached.validFrom <= timestamp && timestamp <= cached.validThrough)
+        .map(cached -> cached.listing);
+  }
+
+  private CompletableFuture<Optional<Snapshot>> refreshSnapshot(Key key, long timestamp) {
+    Snapshot cached = snapshots.policy().getIfPresentQuietly(key);
+    if (cached == null) {
+      return index
+          .getDirectories()
+          .isMerged(key.directoryId(), timestamp)
+          .thenCompose(merged -> merged ? refuseDirectory(key) : loadSnapshot(key, timestamp));
+    }
+    if (cached.validThrough >= timestamp) {
+      return CompletableFuture.completedFuture(Optional.of(cached));
+    }
+    return Futures.recover(
+        index
+            .getDirectories()
+            .getChanges(key.directoryId(), cached.validThrough, timestamp)
+            .thenCompose(read -> updateSnapshot(key, cached, read, timestamp)),
+        RequestException.class,
+        failure -> {
+          if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+            throw failure;
+          }
+          return loadSnapshot(key, timestamp);
+        });
+  }
+
+  private CompletableFuture<Optional<Snapshot>> updateSnapshot(
+      Key key, Snapshot cached, DirectoryRead read, long timestamp) {
+    if (read.changes().isEmpty()) {
+      cached.validThrough = timestamp;
+      return CompletableFuture.completedFuture(Optional.of(cached));
+    }
+    if (read.slotCount() > MAX_SLOT_COUNT) {
+      return refuseDirectory(key);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          EncodedListing listing = ListingUpdate.applyChanges(cached.listing, read.changes());
+          return storeSnapshot(key, new Snapshot(listing, read.version(), timestamp));
+        },
+        scheduler);
+  }
+
+  private CompletableFuture<Optional<Snapshot>> loadSnapshot(Key key, long timestamp) {
+    var writer = new BlockWriter(key.includeEtags());
+    return scanner
+        .openScan(key.directoryId(), KeyRange.ALL, timestamp, Integer.MAX_VALUE)
+        .thenCompose(
+            scan -> {
+              if (scan.hasNextBatch() && scan.getSlotCount() > MAX_SLOT_COUNT) {
+                return refuseDirectory(key);
+              }
+              return scan.forEachChild(child -> writer.addEntry(child.entry()))
+                  .thenApply(unused -> new Snapshot(writer.buildListing(), timestamp, timestamp))
+                  .thenApply(snapshot -> storeSnapshot(key, snapshot));
+            });
+  }
+
+  private Optional<Snapshot> storeSnapshot(Key key, Snapshot snapshot) {
+    snapshots.put(key, snapshot);
+    return Optional.of(snapshot);
+  }
+
+  private CompletableFuture<Optional<Snapshot>> refuseDirectory(Key key) {
+    snapshots.invalidate(key);
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+}

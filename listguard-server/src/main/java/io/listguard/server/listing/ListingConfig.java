@@ -1,0 +1,45 @@
+package io.listguard.server.listing;
+
+import io.listguard.common.Setting;
+import io.listguard.common.Settings;
+import io.listguard.server.transaction.TransactionConfig;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Parameters of listings on one node.
+ *
+ * @param pageBytes a page ends with the block that brings it to this size
+ */
+public record ListingConfig(
+    long incarnation,
+    Duration historyRetention,
+    long cacheBytes,
+    int maxMergedKeys,
+    long pageBytes) {
+  private static final long PAGE_BYTES = 8 << 20;
+
+  private static final Setting<Long> CACHE_SIZE =
+      Setting.ofSize(
+          "listing.cache-size",
+          "768MiB",
+          "Memory for cached listings, most of it outside the heap. A file takes about 15 bytes.");
+  private static final Setting<Integer> MAX_MERGED_KEYS =
+      Setting.ofInt(
+          "listing.max-merged-keys",
+          1_000_000,
+          1,
+          100_000_000,
+          "A directory with more keys than this in the store can be listed only after an import.");
+
+  public static final List<Setting<?>> SETTINGS = List.of(CACHE_SIZE, MAX_MERGED_KEYS);
+
+  public static ListingConfig from(Settings settings, TransactionConfig transactions) {
+    return new ListingConfig(
+        transactions.incarnation(),
+        transactions.historyRetention(),
+        settings.get(CACHE_SIZE),
+        settings.get(MAX_MERGED_KEYS),
+        PAGE_BYTES);
+  }
+}

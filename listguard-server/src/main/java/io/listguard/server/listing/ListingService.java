@@ -1,0 +1,209 @@
+package io.listguard.server.listing;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.ListContinuation;
+import io.listguard.protocol.wire.ListRequest;
+import io.listguard.protocol.wire.ListResponse;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.PathResolver;
+import io.listguard.server.transaction.Index;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers listing requests. Futures fail with a {@link RequestException}.
+ *
+ * <p>Invariant: the path is resolved at the same timestamp at which the entries are read. That
+ * timestamp is issued between the arrival of the first page's request and its reply, and every
+ * later page uses it again.
+ */
+public final class ListingService {
+  /** A smaller limit marks a probe, which is not worth loading the whole directory for. */
+  private static final int MIN_CACHED_LIMIT = 1000;
+
+  private static final int MAX_CACHED_DIGEST_COUNT = 65_536;
+
+  private record SnapshotQuery(PageQuery query, long timestamp) {}
+
+  private final Scheduler scheduler;
+  private final ListingConfig config;
+  private final Index index;
+  private final PathResolver paths;
+  private final ListingCache cache;
+  private final SnapshotReader reader;
+  private final ContinuationTokens tokens;
+  private final SharedReads<PageQuery, Page> firstPages;
+  private final SharedReads<SnapshotQuery, Page> nextPages;
+
+  public ListingService(Scheduler scheduler, NamespaceService namespace, ListingConfig config) {
+    this.scheduler = scheduler;
+    this.config = config;
+    index = namespace.getIndex();
+    paths = namespace.getPaths();
+    var scanner = new IndexScanner(scheduler, index.getDirectories());
+    cache = new ListingCache(scheduler, index, scanner, config.cacheBytes());
+    reader = new SnapshotReader(scheduler, namespace, scanner, config);
+    tokens = new ContinuationTokens(index, config);
+    firstPages = new SharedReads<>(index);
+    nextPages = new SharedReads<>(index);
+  }
+
+  public CompletableFuture<RpcMessage<ListResponse>> list(ListRequest request) {
+    return Futures.call(
+        () -> {
+          NamespacePath path = NamespacePath.parse(request.getPath());
+          ListContinuation token = tokens.parseToken(path, request);
+          PageQuery query = toQuery(path, request, token);
+          return index
+              .takeTimestamp()
+              .thenCompose(
+                  now ->
+                      token.getTimestamp() == 0
+                          ? readFirstPage(query, now)
+                          : readNextPage(query, token.getTimestamp(), now))
+              .thenCompose(page -> buildReply(path, request, token, page));
+        });
+  }
+
+  private PageQuery toQuery(NamespacePath path, ListRequest request, ListContinuation token) {
+    String namePrefix = request.getNamePrefix();
+    String startAfter = KeyRange.selectGreater(request.getStartAfter(), token.getLastKey());
+    int digestBytes = request.getCachedDigests().size();
+    checkRequest(request.getLimit() >= 0, "limit must not be negative");
+    checkRequest(
+        namePrefix.length() <= NamespacePath.MAX_KEY_BYTES
+            && namePrefix.indexOf('/') < 0
+            && namePrefix.indexOf('\0') < 0,
+        "name_prefix must be at most "
+            + NamespacePath.MAX_KEY_BYTES
+            + " characters without NUL or '/'");
+    checkRequest(
+        startAfter.length() <= ListingBlock.MAX_TEXT_BYTES,
+        "start_after must be at most " + ListingBlock.MAX_TEXT_BYTES + " characters");
+    checkRequest(
+        digestBytes % EncodedBlock.DIGEST_BYTES == 0
+            && digestBytes <= MAX_CACHED_DIGEST_COUNT * EncodedBlock.DIGEST_BYTES,
+        "cached_digests must be the block_digests of an earlier reply");
+    return new PageQuery(
+        path,
+        request.getRecursive(),
+        request.getIncludeEtags(),
+        namePrefix,
+        startAfter,
+        request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit(),
+        config.pageBytes());
+  }
+
+  private static void checkRequest(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
+  private CompletableFuture<Page> readFirstPage(PageQuery query, long timestamp) {
+    return paths
+        .locate(query.path(), timestamp)
+        .thenCompose(
+            location -> {
+              if (location instanceof Location.Directory found
+                  && query.selectsAllChildren()
+                  && query.maxEntryCount() >= MIN_CACHED_LIMIT) {
+                return readThroughCache(query, found.directory().getId(), timestamp);
+              }
+              return location instanceof Location.File || location instanceof Location.Absent
+                  ? readLocation(query, location, timestamp)
+                  : readSharedPage(query, timestamp);
+            });
+  }
+
+  private CompletableFuture<Page> readThroughCache(
+      PageQuery query, long directoryId, long timestamp) {
+    return cache
+        .getSnapshot(directoryId, query.includeEtags(), timestamp)
+        .thenCompose(
+            cached -> {
+              if (cached.isEmpty()) {
+                return readSharedPage(query, timestamp);
+              }
+              ListingCache.Snapshot snapshot = cached.get();
+              return snapshot.validFrom <= timestamp
+                  ? selectPage(query, snapshot.listing, timestamp)
+                  : readNewerSnapshot(query, directoryId, snapshot);
+            });
+  }
+
+  /** Moves the listing's timestamp forward to the snapshot's, where the path must resolve again. */
+  private CompletableFuture<Page> readNewerSnapshot(
+      PageQuery query, long directoryId, ListingCache.Snapshot snapshot) {
+    long timestamp = snapshot.validFrom;
+    return paths
+        .locate(query.path(), timestamp)
+        .thenCompose(
+            location ->
+                location instanceof Location.Directory found
+                        && found.directory().getId() == directoryId
+                    ? selectPage(query, snapshot.listing, timestamp)
+                    : readFirstPage(query, timestamp));
+  }
+
+  private CompletableFuture<Page> readSharedPage(PageQuery query, long minTimestamp) {
+    return firstPages.joinRead(query, minTimestamp, timestamp -> readPage(query, timestamp));
+  }
+
+  private CompletableFuture<Page> readNextPage(PageQuery query, long timestamp, long now) {
+    checkRequest(timestamp <= now, "continuation_token has a timestamp that was not issued");
+    // Readers that shared a first page hold equal tokens.
+    return nextPages.joinRead(
+        new SnapshotQuery(query, timestamp), timestamp, unused -> readPage(query, timestamp));
+  }
+
+  private CompletableFuture<Page> readPage(PageQuery query, long timestamp) {
+    return paths
+        .locate(query.path(), timestamp)
+        .thenCompose(location -> readLocation(query, location, timestamp));
+  }
+
+  private CompletableFuture<Page> readLocation(PageQuery query, Location location, long timestamp) {
+    if (location instanceof Location.Directory found && !query.recursive()) {
+      Optional<EncodedListing> cached =
+          cache.findListing(found.directory().getId(), query.includeEtags(), timestamp);
+      if (cached.isPresent()) {
+        return selectPage(query, cached.get(), timestamp);
+      }
+    }
+    return new TreeWalk(scheduler, reader, query, timestamp).readPage(location);
+  }
+
+  private CompletableFuture<Page> selectPage(
+      PageQuery query, EncodedListing listing, long timestamp) {
+    boolean whole =
+        query.selectsAllChildren()
+            && listing.entryCount <= query.maxEntryCount()
+            && listing.byteCount <= query.maxByteCount();
+    return whole
+        ? CompletableFuture.completedFuture(
+            Page.ofDirectory(listing, timestamp, /* truncated= */ false))
+        : CompletableFuture.supplyAsync(
+            () -> Page.selectFrom(listing, query, timestamp), scheduler);
+  }
+
+  private CompletableFuture<RpcMessage<ListResponse>> buildReply(
+      NamespacePath path, ListRequest request, ListContinuation token, Page page) {
+    var response = ListResponse.newBuilder().setFile(page.file());
+    CompletableFuture<ListResponse.Builder> prepared =
+        page.truncated()
+            ? tokens
+                .issueToken(path, request, token, page)
+                .thenApply(response::setContinuationToken)
+            : CompletableFuture.completedFuture(response);
+    return prepared.thenApply(
+        unused -> page.listing().toReply(response, request.getCachedDigests()));
+  }
+}

@@ -1,0 +1,23 @@
+package io.listguard.server.listing;
+
+import io.listguard.protocol.NamespacePath;
+
+/** The selection of one page. Requests with equal queries can share a result. */
+record PageQuery(
+    NamespacePath path,
+    boolean recursive,
+    boolean includeEtags,
+    String namePrefix,
+    String startAfter,
+    int maxEntryCount,
+    long maxByteCount) {
+
+  /** Returns whether the page starts at the first child and may go on to the last. */
+  boolean selectsAllChildren() {
+    return !recursive && namePrefix.isEmpty() && startAfter.isEmpty();
+  }
+
+  boolean isPageFull(BlockWriter page) {
+    return page.getEntryCount() >= maxEntryCount || page.getByteCount() >= maxByteCount;
+  }
+}

@@ -1,0 +1,67 @@
+package io.listguard.server.listing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.transaction.DirectoryReader;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens any path at a given timestamp, and keeps merged directories between two pages. */
+final class SnapshotReader {
+  private record Key(NamespacePath path, String namePrefix, long timestamp) {}
+
+  private final DirectoryReader directories;
+  private final IndexScanner scanner;
+  private final MergedReader mergedReader;
+  private final Cache<Key, PathContents.Merged> retained;
+
+  SnapshotReader(
+      Scheduler scheduler, NamespaceService namespace, IndexScanner scanner, ListingConfig config) {
+    this.scanner = scanner;
+    directories = namespace.getIndex().getDirectories();
+    mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys());
+    retained =
+        Caffeine.newBuilder()
+            .maximumWeight(config.maxMergedKeys() * 3L / 2)
+            .weigher((Key key, PathContents.Merged merged) -> merged.children().size() + 4)
+            .expireAfterWrite(config.historyRetention())
+            .ticker(scheduler::nanoTime)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** {@code location} is that of {@code path} at {@code timestamp}. */
+  CompletableFuture<PathContents> openPath(
+      NamespacePath path, Location location, KeyRange range, long timestamp, int entryLimit) {
+    if (!(location instanceof Location.Directory found)) {
+      return openMerged(path, location, range, timestamp);
+    }
+    long directoryId = found.directory().getId();
+    return directories
+        .isMerged(directoryId, timestamp)
+        .thenCompose(
+            merged ->
+                merged
+                    ? openMerged(path, location, range, timestamp)
+                    : scanner
+                        .openScan(directoryId, range, timestamp, entryLimit)
+                        .thenApply(scan -> new PathContents.Authoritative(location, scan)));
+  }
+
+  private CompletableFuture<PathContents> openMerged(
+      NamespacePath path, Location location, KeyRange range, long timestamp) {
+    PathContents contents = retained.asMap().remove(new Key(path, range.namePrefix, timestamp));
+    return contents != null
+        ? CompletableFuture.completedFuture(contents)
+        : mergedReader.readPath(path, location, range.namePrefix, timestamp);
+  }
+
+  /** Lets the next page on this node open the directory without listing the store again. */
+  void retainForNextPage(
+      NamespacePath path, KeyRange range, long timestamp, PathContents.Merged contents) {
+    retained.put(new Key(path, range.namePrefix, timestamp), contents);
+  }
+}

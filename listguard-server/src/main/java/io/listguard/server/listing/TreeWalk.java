@@ -1,0 +1,227 @@
+package io.listguard.server.listing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.BlockEntry;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceErrors;
+import io.listguard.server.namespace.Position;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads one page by a depth-first traversal at one timestamp. A directory's key ends in a slash, so
+ * visiting each directory's children in key order gives the order of the whole tree's keys.
+ */
+final class TreeWalk {
+  /** A page that takes longer ends early, well before a client's request times out. */
+  private static final Duration MAX_PAGE_DURATION = Duration.ofMillis(500);
+
+  private static final int MAX_PREFETCHED_DIRECTORIES = 16;
+  private static final int MAX_SMALL_ENTRY_COUNT = 2048;
+
+  private final Scheduler scheduler;
+  private final SnapshotReader reader;
+  private final PageQuery query;
+  private final long timestamp;
+  private final BlockWriter writer;
+  private final Deque<Frame> stack = new ArrayDeque<>();
+  private long deadlineNanos;
+  private boolean truncated;
+
+  TreeWalk(Scheduler scheduler, SnapshotReader reader, PageQuery query, long timestamp) {
+    this.scheduler = scheduler;
+    this.reader = reader;
+    this.query = query;
+    this.timestamp = timestamp;
+    writer = new BlockWriter(query.includeEtags());
+  }
+
+  /** {@code location} is that of the query's path at the timestamp. */
+  CompletableFuture<Page> readPage(Location location) {
+    return new Frame(query.path(), new byte[0], query.namePrefix(), query.startAfter())
+        .openLocation(location)
+        .thenComposeAsync(this::traverseTree, scheduler);
+  }
+
+  private CompletableFuture<Page> traverseTree(Frame root) {
+    if (root.contents instanceof PathContents.Absent) {
+      throw NamespaceErrors.create(ErrorCode.NOT_FOUND, query.path());
+    }
+    if (root.contents instanceof PathContents.File file) {
+      return CompletableFuture.completedFuture(Page.ofFile(query, file.entry(), timestamp));
+    }
+    stack.push(root);
+    return Futures.repeatWhile(this::visitBufferedChildren)
+        .thenApply(unused -> Page.ofDirectory(writer.buildListing(), timestamp, truncated));
+  }
+
+  /** Writes entries until a read is needed, and returns whether the page goes on after it. */
+  private CompletableFuture<Boolean> visitBufferedChildren() {
+    boolean expired = writer.getEntryCount() > 0 && scheduler.nanoTime() - deadlineNanos > 0;
+    if (writer.getEntryCount() == 0) {
+      deadlineNanos = scheduler.nanoTime() + MAX_PAGE_DURATION.toNanos();
+    }
+    while (!stack.isEmpty()) {
+      Frame frame = stack.element();
+      if (frame.nextIndex == frame.batch.size()) {
+        if (frame.contents instanceof PathContents.Authoritative directory
+            && directory.scan().hasNextBatch()) {
+          return frame.readNextBatch(directory.scan()).thenApply(unused -> true);
+        }
+        stack.pop();
+        continue;
+      }
+      Child child = frame.batch.get(frame.nextIndex);
+      // Only a directory in which the previous page ended is in range without being above it.
+      if (child.compareKeyTo(frame.startAfterKey) > 0) {
+        if (expired || query.isPageFull(writer)) {
+          truncated = true;
+          stack.forEach(Frame::retainContents);
+          break;
+        }
+        writeEntry(frame.keyPrefix, child.entry());
+      }
+      if (query.recursive() && child.directory() != null) {
+        return frame.enterSubdirectory().thenApplyAsync(stack::offerFirst, scheduler);
+      }
+      frame.nextIndex++;
+    }
+    return CompletableFuture.completedFuture(false);
+  }
+
+  private void writeEntry(byte[] keyPrefix, BlockEntry entry) {
+    byte[] key = Bytes.concat(keyPrefix, entry.key());
+    if (key.length > ListingBlock.MAX_TEXT_BYTES) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A path under %s is longer than %d bytes"
+              .formatted(query.path(), ListingBlock.MAX_TEXT_BYTES));
+    }
+    writer.addEntry(
+        new BlockEntry(key, entry.length(), entry.modificationTimeMillis(), entry.etag()));
+  }
+
+  /** Counts one entry past the page, which shows whether the page is the last. */
+  private int getNeededEntryCount() {
+    return Ints.saturatedCast(query.maxEntryCount() - writer.getEntryCount() + 1);
+  }
+
+  private static Location locateSubdirectory(Location parent, String name, Entry entry) {
+    if (parent instanceof Location.Unindexed unindexed) {
+      return new Location.Unindexed(unindexed.boundary(), unindexed.key() + "/" + name);
+    }
+    IndexedDirectory directory = ((Location.Directory) parent).directory();
+    return entry.getDirectory().getDirectoryId() == 0
+        ? new Location.Unindexed(new Position(directory, name), directory.getBackingPrefix() + name)
+        : new Location.Directory(directory.resolveChild(name, entry));
+  }
+
+  /** The traversal's position in one directory. */
+  private final class Frame {
+    private final NamespacePath path;
+    private final byte[] keyPrefix;
+    private final String startAfter;
+    private final byte[] startAfterKey;
+    private final KeyRange range;
+    private final Deque<CompletableFuture<Frame>> subdirectories = new ArrayDeque<>();
+    private PathContents contents = new PathContents.Absent();
+    private Location location = new Location.Absent(/* underFile= */ false);
+    private List<Child> batch = List.of();
+    private int nextIndex;
+    private int prefetchIndex;
+    private int prefetchCount;
+    private long entryCountAtLastDescent;
+
+    /** {@code keyPrefix} is this directory's key, and {@code startAfter} is relative to it. */
+    Frame(NamespacePath path, byte[] keyPrefix, String namePrefix, String startAfter) {
+      this.path = path;
+      this.keyPrefix = keyPrefix;
+      this.startAfter = startAfter;
+      startAfterKey = startAfter.getBytes(UTF_8);
+      int slashIndex = query.recursive() ? startAfter.indexOf('/') : -1;
+      range =
+          slashIndex < 0
+              ? KeyRange.startAfter(namePrefix, startAfter)
+              : new KeyRange(namePrefix, startAfter.substring(0, slashIndex + 1));
+    }
+
+    CompletableFuture<Frame> openLocation(Location pathLocation) {
+      return reader
+          .openPath(path, pathLocation, range, timestamp, getNeededEntryCount())
+          .thenApply(this::acceptContents);
+    }
+
+    private Frame acceptContents(PathContents opened) {
+      contents = opened;
+      if (opened instanceof PathContents.Authoritative directory) {
+        location = directory.location();
+        batch = directory.scan().getBatch();
+      } else if (opened instanceof PathContents.Merged directory) {
+        location = directory.location();
+        batch = directory.children();
+        Child first = Child.of(range.firstKey, Entry.getDefaultInstance());
+        int index = Collections.binarySearch(batch, first, Child.KEY_ORDER);
+        nextIndex = index < 0 ? -index - 1 : index;
+      }
+      return this;
+    }
+
+    CompletableFuture<Void> readNextBatch(IndexScanner.Scan scan) {
+      return scan.readNextBatch(getNeededEntryCount())
+          .thenRun(
+              () -> {
+                batch = scan.getBatch();
+                nextIndex = 0;
+                prefetchIndex = 0;
+              });
+    }
+
+    /**
+     * Opens the directory at {@code nextIndex} and moves past it. Each small directory in a row
+     * lets one more be opened ahead, so large ones are rarely read for a page that omits them.
+     */
+    CompletableFuture<Frame> enterSubdirectory() {
+      boolean small = writer.getEntryCount() - entryCountAtLastDescent <= MAX_SMALL_ENTRY_COUNT;
+      entryCountAtLastDescent = writer.getEntryCount();
+      prefetchCount = small ? Math.min(prefetchCount + 1, MAX_PREFETCHED_DIRECTORIES) : 1;
+      prefetchIndex = Math.max(prefetchIndex, nextIndex++);
+      while (subdirectories.size() < prefetchCount && prefetchIndex < batch.size()) {
+        Child child = batch.get(prefetchIndex++);
+        if (child.directory() != null) {
+          subdirectories.add(openSubdirectory(child, child.directory()));
+        }
+      }
+      return subdirectories.remove();
+    }
+
+    private CompletableFuture<Frame> openSubdirectory(Child child, Entry entry) {
+      String name = child.getName();
+      String remainder =
+          startAfter.startsWith(name + "/") ? startAfter.substring(name.length() + 1) : "";
+      byte[] key = Bytes.concat(keyPrefix, child.entry().key());
+      return new Frame(path.resolve(name), key, "", remainder)
+          .openLocation(locateSubdirectory(location, name, entry));
+    }
+
+    void retainContents() {
+      if (contents instanceof PathContents.Merged merged) {
+        reader.retainForNextPage(path, range, timestamp, merged);
+      }
+    }
+  }
+}
