@@ -34,6 +34,7 @@ public final class ClientBuilder {
   private final Map<String, String> variables = new HashMap<>();
   private Duration timeout = Duration.ofSeconds(9);
   private Duration storeTimeout = Duration.ofMinutes(2);
+  private long listingCacheBytes = 32 << 20;
   private int partSize = 16 << 20;
   private @Nullable Scheduler scheduler;
   private @Nullable RpcTransport transport;
@@ -88,6 +89,13 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Sets the memory for cached listings, which save transfers and are never stale. 0 is off. */
+  public ClientBuilder listingCacheSize(long byteCount) {
+    checkArgument(byteCount >= 0, "The listing cache size must not be negative: %s", byteCount);
+    this.listingCacheBytes = byteCount;
+    return this;
+  }
+
   public ClientBuilder scheduler(Scheduler scheduler) {
     this.scheduler = scheduler;
     return this;
@@ -114,7 +122,8 @@ public final class ClientBuilder {
     return new ListGuardClient(
         new RequestSender(clientScheduler, clientTransport, endpoints, timeout),
         storeConnection,
-        partSize);
+        partSize,
+        listingCacheBytes);
   }
 
   private RpcTransport createTransport() {

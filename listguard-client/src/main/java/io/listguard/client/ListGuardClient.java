@@ -2,6 +2,9 @@ package io.listguard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.client.listing.ListingClient;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.client.transport.RetryPolicy;
 import io.listguard.common.Futures;
@@ -32,15 +35,18 @@ public final class ListGuardClient implements AutoCloseable {
   private final RequestSender sender;
   private final StoreConnection store;
   private final NamespaceClient namespace;
+  private final ListingClient listings;
   private final FileCreator creator;
   private final OpenFile.Context fileContext;
   private final int partSize;
 
-  ListGuardClient(RequestSender sender, StoreConnection store, int partSize) {
+  ListGuardClient(
+      RequestSender sender, StoreConnection store, int partSize, long listingCacheBytes) {
     this.sender = sender;
     this.store = store;
     this.partSize = partSize;
     namespace = new NamespaceClient(sender);
+    listings = new ListingClient(sender, listingCacheBytes);
     creator = new FileCreator(namespace, new UploadLeases(sender), store);
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
   }
@@ -76,6 +82,41 @@ public final class ListGuardClient implements AutoCloseable {
                 namespace.lookup(parsed).thenApply(unused -> true),
                 ErrorCode.NOT_FOUND,
                 () -> completedFuture(false)));
+  }
+
+  /** Returns a snapshot of a directory's children, or of the file at {@code path}. */
+  public Listing list(String path) throws ListGuardException {
+    return list(path, ListOptions.CHILDREN);
+  }
+
+  /** Returns all pages of one snapshot. They take about 15 bytes of memory per entry. */
+  public Listing list(String path, ListOptions options) throws ListGuardException {
+    return Calls.awaitRead(listAsync(path, options));
+  }
+
+  public CompletableFuture<Listing> listAsync(String path) {
+    return listAsync(path, ListOptions.CHILDREN);
+  }
+
+  public CompletableFuture<Listing> listAsync(String path, ListOptions options) {
+    return callWithPath(path, parsed -> listings.list(parsed, options));
+  }
+
+  /**
+   * Returns one page. With a continuation token, the page is from the first page's snapshot, or the
+   * call fails with {@code SNAPSHOT_EXPIRED}.
+   */
+  public Listing listPage(String path, ListOptions options) throws ListGuardException {
+    return Calls.awaitRead(listPageAsync(path, options));
+  }
+
+  public CompletableFuture<Listing> listPageAsync(String path, ListOptions options) {
+    return callWithPath(path, parsed -> listings.listPage(parsed, options));
+  }
+
+  /** Frees the cached listings. Listings are current without this. */
+  public void clearListingCache() {
+    listings.clearCache();
   }
 
   /** Creates one directory. Fails with {@code ALREADY_EXISTS} if anything is at {@code path}. */

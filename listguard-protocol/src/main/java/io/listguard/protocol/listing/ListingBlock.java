@@ -19,6 +19,9 @@ public final class ListingBlock {
   public static final int MAX_ENTRY_COUNT = 2048;
   public static final int MAX_TEXT_BYTES = 0xffff;
 
+  /** A block is named by this many leading bytes of its SHA-256. */
+  public static final int DIGEST_BYTES = 16;
+
   private static final int MAX_HEADER_BYTES = 7 + 4 * NumberColumn.HEADER_BYTES;
   private static final int MAX_ENTRY_OVERHEAD_BYTES = 2 * Long.BYTES + 4 * Short.BYTES;
 

@@ -10,7 +10,6 @@ import java.util.List;
 
 /** A block in the form in which it is cached and sent. */
 final class EncodedBlock {
-  static final int DIGEST_BYTES = 16;
 
   /** The RPC layer copies smaller attachments, so they need no native memory. */
   private static final int MIN_DIRECT_BYTES = 2048;
@@ -26,7 +25,9 @@ final class EncodedBlock {
         bytes.length < MIN_DIRECT_BYTES
             ? ByteBuffer.wrap(bytes)
             : ByteBuffer.allocateDirect(bytes.length).put(bytes).flip();
-    digest = ByteString.copyFrom(Hashing.sha256().hashBytes(bytes).asBytes(), 0, DIGEST_BYTES);
+    digest =
+        ByteString.copyFrom(
+            Hashing.sha256().hashBytes(bytes).asBytes(), 0, ListingBlock.DIGEST_BYTES);
     entryCount = entries.size();
     lastKey = entries.get(entryCount - 1).key();
   }

@@ -1,6 +1,7 @@
 package io.listguard.server.listing;
 
 import com.google.protobuf.ByteString;
+import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ListResponse;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ final class EncodedListing {
     this.entryCount = entryCount;
     this.byteCount = byteCount;
     buffers = blocks.stream().map(block -> block.buffer).toList();
-    ByteBuffer concatenation = ByteBuffer.allocate(blocks.size() * EncodedBlock.DIGEST_BYTES);
+    ByteBuffer concatenation = ByteBuffer.allocate(blocks.size() * ListingBlock.DIGEST_BYTES);
     blocks.forEach(block -> block.digest.copyTo(concatenation));
     digests = ByteString.copyFrom(concatenation.flip());
   }
@@ -41,9 +42,9 @@ final class EncodedListing {
     // The keys are this listing's digests, so that a request cannot choose the map's size or keys.
     Map<ByteString, Integer> sources = new HashMap<>();
     blocks.forEach(block -> sources.put(block.digest, -1));
-    for (int i = 0; i < cachedDigests.size() / EncodedBlock.DIGEST_BYTES; i++) {
-      int offset = i * EncodedBlock.DIGEST_BYTES;
-      sources.replace(cachedDigests.substring(offset, offset + EncodedBlock.DIGEST_BYTES), i);
+    for (int i = 0; i < cachedDigests.size() / ListingBlock.DIGEST_BYTES; i++) {
+      int offset = i * ListingBlock.DIGEST_BYTES;
+      sources.replace(cachedDigests.substring(offset, offset + ListingBlock.DIGEST_BYTES), i);
     }
     List<ByteBuffer> attachments = new ArrayList<>();
     for (EncodedBlock block : blocks) {

@@ -88,8 +88,8 @@ public final class ListingService {
         startAfter.length() <= ListingBlock.MAX_TEXT_BYTES,
         "start_after must be at most " + ListingBlock.MAX_TEXT_BYTES + " characters");
     checkRequest(
-        digestBytes % EncodedBlock.DIGEST_BYTES == 0
-            && digestBytes <= MAX_CACHED_DIGEST_COUNT * EncodedBlock.DIGEST_BYTES,
+        digestBytes % ListingBlock.DIGEST_BYTES == 0
+            && digestBytes <= MAX_CACHED_DIGEST_COUNT * ListingBlock.DIGEST_BYTES,
         "cached_digests must be the block_digests of an earlier reply");
     return new PageQuery(
         path,
