@@ -1,0 +1,224 @@
+package io.listguard.server.listing;
+
+import static io.listguard.server.listing.ListingFixture.decodeEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.ListContinuation;
+import io.listguard.protocol.wire.ListRequest;
+import io.listguard.protocol.wire.ListResponse;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ListingServiceTest {
+  private static final int PAGE_BYTES = 64 << 10;
+
+  private final ListingFixture fixture = new ListingFixture(1, 100, 1 << 20, PAGE_BYTES);
+  private final ListRequest.Builder request = ListRequest.newBuilder().setPath("/d");
+  private long directoryId;
+
+  @BeforeEach
+  void createDirectory() {
+    fixture.createDirectory("/d");
+    directoryId = fixture.lookUp(NamespacePath.parse("/d")).getDirectory().getDirectoryId();
+    fixture.storeRequestCount = 0;
+  }
+
+  @Test
+  void sendsOnlyChangedBlocksFromAnyNode() {
+    writeFiles(0, 10_000, "staged");
+    request.setCachedDigests(listOnNode(0).message().getBlockDigests());
+    writeFiles(0, 10_000, "natural");
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      RpcMessage<ListResponse> reply = listOnNode(nodeId);
+      assertThat(reply.message().getNotModified()).isTrue();
+      assertThat(reply.attachments()).isEmpty();
+    }
+
+    fixture.createFile("/d/" + formatName(5000), 77_777);
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      RpcMessage<ListResponse> reply = listOnNode(nodeId);
+      assertThat(reply.message().getBlockSourcesList()).hasSizeGreaterThan(10).containsOnlyOnce(-1);
+      assertThat(reply.attachments()).hasSize(1);
+      assertThat(decodeEntries(reply)).map(ListingEntry::length).contains(77_777L);
+    }
+    assertThat(fixture.storeRequestCount).isZero();
+  }
+
+  @Test
+  void concurrentReadersShareOneLoad() {
+    writeFiles(0, 5000, "staged");
+    List<RpcMessage<ListResponse>> replies = listConcurrently(2000);
+    assertThat(decodeEntries(replies.get(0))).hasSize(5000);
+    assertThat(replies)
+        .allSatisfy(
+            reply -> assertThat(reply.attachments()).isSameAs(replies.get(0).attachments()));
+  }
+
+  @Test
+  void concurrentReadersShareStoreListings() {
+    fixture.bucket.put("old/file", 1L);
+    request.setPath("/old");
+    assertThat(listConcurrently(2000))
+        .allSatisfy(reply -> assertThat(decodeEntries(reply)).hasSize(1));
+    assertThat(fixture.storeRequestCount).isBetween(1, 2);
+  }
+
+  @Test
+  void completesWhileDirectoryKeepsChanging() {
+    writeFiles(0, 5000, "staged");
+    var reply = fixture.sendList(request.build());
+    int end = 5000;
+    for (; !reply.isDone(); end += 100) {
+      assertThat(end).isLessThan(8000);
+      writeFiles(end, end + 100, "staged");
+    }
+    assertThat(decodeEntries(reply.join()).size()).isBetween(5000, end).matches(n -> n % 100 == 0);
+  }
+
+  @Test
+  void reloadsWhenChangesHaveExpired() {
+    writeFiles(0, 3, "staged");
+    assertThat(decodeEntries(listOnNode(0))).hasSize(3);
+    fixture.deletePath("/d/" + formatName(1));
+    fixture.world.runFor(SimulatedCluster.HISTORY_RETENTION.multipliedBy(2));
+    assertThat(decodeEntries(listOnNode(0))).map(ListingEntry::length).containsExactly(0L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundedPagesKeepSnapshotPastRetention(boolean recursive) {
+    writeFiles(0, 40_000, "staged");
+    request.setRecursive(recursive).setIncludeEtags(true);
+    List<String> names = new ArrayList<>();
+    int pageCount = 0;
+    do {
+      RpcMessage<ListResponse> reply = fixture.awaitList(request);
+      assertThat(reply.attachments().stream().mapToInt(ByteBuffer::remaining).sum())
+          .isLessThan(2 * PAGE_BYTES);
+      decodeEntries(reply).forEach(entry -> names.add(entry.name()));
+      request.setContinuationToken(reply.message().getContinuationToken());
+      fixture.deletePath("/d/" + formatName(39_999 - pageCount++));
+      fixture.world.runFor(SimulatedCluster.HISTORY_RETENTION.multipliedBy(45).dividedBy(100));
+    } while (!request.getContinuationToken().isEmpty());
+    assertThat(pageCount).isGreaterThan(4);
+    assertThat(names)
+        .isEqualTo(IntStream.range(0, 40_000).mapToObj(ListingServiceTest::formatName).toList());
+  }
+
+  @Test
+  void abandonedTokenExpires() {
+    writeFiles(0, 3, "staged");
+    request.setContinuationToken(
+        fixture.awaitList(request.setLimit(1)).message().getContinuationToken());
+    fixture.deletePath("/d/" + formatName(2));
+    fixture.world.runFor(SimulatedCluster.HISTORY_RETENTION.multipliedBy(2));
+    assertRefusal(request, ErrorCode.SNAPSHOT_EXPIRED, "horizon");
+  }
+
+  @Test
+  void refusesMergedDirectoryAboveKeyLimit() {
+    for (int i = 0; i <= ListingFixture.MAX_MERGED_KEYS; i++) {
+      fixture.bucket.put("old/" + formatName(i), 1L);
+    }
+    request.setPath("/old");
+    // Refused listings must return their share of the memory limit.
+    for (int i = 0; i < 10; i++) {
+      assertRefusal(request, ErrorCode.LIMIT_EXCEEDED, "import");
+    }
+    assertThat(decodeEntries(fixture.awaitList(request.setNamePrefix("part-0001")))).hasSize(10);
+  }
+
+  @Test
+  void importedDirectoryIgnoresStore() {
+    commitWrites(transaction -> transaction.markImported(DirectoryIds.ROOT));
+    fixture.bucket.put("direct", 1L);
+    assertThat(decodeEntries(fixture.awaitList(request.setPath("/"))))
+        .map(ListingEntry::toKey)
+        .containsExactly("d/");
+    assertThat(fixture.storeRequestCount).isZero();
+  }
+
+  @Test
+  void refusesInvalidRequests() throws Exception {
+    writeFiles(0, 3, "staged");
+    ByteString token = fixture.awaitList(request.setLimit(1)).message().getContinuationToken();
+    ListContinuation content = ListContinuation.parseFrom(token);
+    ByteString future = content.toBuilder().setTimestamp(Long.MAX_VALUE).build().toByteString();
+    ByteString foreign = content.toBuilder().setIncarnation(2).build().toByteString();
+    ErrorCode invalid = ErrorCode.INVALID_ARGUMENT;
+
+    assertRefusal(request.clone().setPath("/.listguard"), invalid, "reserved");
+    assertRefusal(request.clone().setLimit(-1), invalid, "limit");
+    assertRefusal(request.clone().setNamePrefix("a/b"), invalid, "name_prefix");
+    assertRefusal(request.clone().setStartAfter("a".repeat(70_000)), invalid, "start_after");
+    assertRefusal(request.clone().setCachedDigests(token.substring(0, 3)), invalid, "digests");
+    assertRefusal(request.clone().setContinuationToken(token.substring(0, 3)), invalid, "token");
+    assertRefusal(request.clone().setContinuationToken(token).setPath("/"), invalid, "token");
+    assertRefusal(request.clone().setContinuationToken(future), invalid, "token");
+    assertRefusal(request.setContinuationToken(foreign), ErrorCode.SNAPSHOT_EXPIRED, "incarnation");
+  }
+
+  private void assertRefusal(ListRequest.Builder refused, ErrorCode code, String text) {
+    assertThatThrownBy(() -> fixture.awaitList(refused))
+        .cause()
+        .hasMessageContaining(text)
+        .isInstanceOfSatisfying(
+            RequestException.class, failure -> assertThat(failure.getCode()).isEqualTo(code));
+  }
+
+  private RpcMessage<ListResponse> listOnNode(int nodeId) {
+    return fixture.world.await(getService(nodeId).list(request.build()));
+  }
+
+  private List<RpcMessage<ListResponse>> listConcurrently(int readerCount) {
+    return fixture.world.await(
+        Futures.mapAll(Collections.nCopies(readerCount, request.build()), getService(0)::list));
+  }
+
+  private ListingService getService(int nodeId) {
+    return fixture.cluster.getNode(nodeId).services().listings();
+  }
+
+  private static String formatName(int number) {
+    return "part-%05d".formatted(number);
+  }
+
+  private void writeFiles(int start, int end, String objectKey) {
+    commitWrites(
+        transaction -> {
+          for (int i = start; i < end; i++) {
+            String etag = Long.toHexString(i * 0x9e3779b97f4a7c15L);
+            var file = FileEntry.newBuilder().setLength(i).setEtag(etag).setObjectKey(objectKey);
+            transaction.putEntry(
+                new SlotKey(directoryId, formatName(i)), Entry.newBuilder().setFile(file).build());
+          }
+        });
+  }
+
+  private void commitWrites(Consumer<Transaction> writes) {
+    fixture.awaitCall(node -> ListingFixture.commitWrites(node, writes));
+  }
+}
