@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -23,30 +24,45 @@ public final class Settings {
   public static final Settings DEFAULTS = of("settings", Map.of());
 
   private final String source;
+  private final Path baseDirectory;
   private final ImmutableSortedMap<String, String> values;
 
-  private Settings(String source, Map<String, String> values) {
+  private Settings(String source, Path baseDirectory, Map<String, String> values) {
+    this.baseDirectory = baseDirectory;
     this.source = source;
     this.values = ImmutableSortedMap.copyOf(values);
   }
 
   /** Wraps {@code values} unvalidated. Error messages name {@code source} as their origin. */
   public static Settings of(String source, Map<String, String> values) {
-    return new Settings(source, values);
+    return new Settings(source, Path.of(""), values);
   }
 
-  /** Reads a UTF-8 {@code .properties} file and validates it against {@code declarations}. */
+  /**
+   * Reads a UTF-8 {@code .properties} file and validates it against {@code declarations}. Relative
+   * paths in it start at its directory.
+   */
   public static Settings load(Path file, Collection<? extends Setting<?>> declarations)
       throws IOException {
     var properties = new Properties();
     properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-    var settings = new Settings(file.toString(), Maps.fromProperties(properties));
+    var settings =
+        new Settings(
+            file.toString(),
+            file.toAbsolutePath().resolveSibling(""),
+            Maps.fromProperties(properties));
     settings.validate(declarations);
     return settings;
   }
 
   /** Throws a {@link SettingsException} for an unknown key or a missing or malformed value. */
   public void validate(Collection<? extends Setting<?>> declarations) {
+    checkKeys(declarations);
+    declarations.forEach(this::get);
+  }
+
+  /** Throws a {@link SettingsException} for a key that is not among {@code declarations}. */
+  public void checkKeys(Collection<? extends Setting<?>> declarations) {
     var knownKeys = declarations.stream().map(Setting::key).toList();
     for (String key : values.keySet()) {
       if (!knownKeys.contains(key)) {
@@ -58,7 +74,6 @@ public final class Settings {
         throw new SettingsException(source, key, "unknown setting" + suggestion);
       }
     }
-    declarations.forEach(this::get);
   }
 
   private static int measureSimilarity(String first, String second) {
@@ -72,10 +87,18 @@ public final class Settings {
       throw createError(setting, "missing; expected " + setting.type().expectedForm());
     }
     try {
-      return setting.type().parse(text);
+      return resolvePaths(setting.type().parse(text));
     } catch (IllegalArgumentException e) {
       throw createError(setting, String.valueOf(e.getMessage()));
     }
+  }
+
+  @SuppressWarnings("unchecked") // Each branch returns the type that it was given.
+  private <T> T resolvePaths(T value) {
+    if (value instanceof Optional<?> optional) {
+      return (T) optional.map(this::resolvePaths);
+    }
+    return value instanceof Path path ? (T) baseDirectory.resolve(path) : value;
   }
 
   /** Returns the exception for a value that is well formed but unusable. */
@@ -91,7 +114,7 @@ public final class Settings {
   public Settings withAll(Map<String, String> overrides) {
     var merged = new TreeMap<>(values);
     merged.putAll(overrides);
-    return new Settings(source, merged);
+    return new Settings(source, baseDirectory, merged);
   }
 
   /** Returns the contents of a file for {@link #load}, sorted by key. It may contain secrets. */

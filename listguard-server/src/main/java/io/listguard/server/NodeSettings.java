@@ -83,8 +83,9 @@ public final class NodeSettings {
   public static final Setting<Duration> HISTORY_RETENTION =
       new Setting<>(
           "index.history-retention",
-          ValueType.POSITIVE_DURATION,
-          "5m",
+          // A request id may be a minute old at its first attempt.
+          ValueType.DURATION.filter("a duration of at least 90s", value -> value.toSeconds() >= 90),
+          "3m",
           "How long old versions and the results of mutations are kept.");
   public static final Setting<Integer> SPLIT_THRESHOLD =
       Setting.ofInt(

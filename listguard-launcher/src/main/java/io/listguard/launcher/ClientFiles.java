@@ -1,0 +1,107 @@
+package io.listguard.launcher;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.xml.XmlEscapers;
+import io.listguard.common.Settings;
+import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.server.NodeSettings;
+import io.listguard.server.rpc.TokenSigner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Derives {@code cluster.env} and {@code core-site.xml} from the settings of the processes. */
+final class ClientFiles {
+  private static final String HADOOP_DIRECTORY = "hadoop";
+  private static final ImmutableMap<String, String> VARIABLES_BY_HADOOP_KEY =
+      ImmutableMap.of(
+          "fs.listguard.endpoints", "LISTGUARD_ENDPOINTS",
+          "fs.listguard.token", "LISTGUARD_TOKEN",
+          "fs.listguard.ca-certificate", "LISTGUARD_CA_CERTIFICATE",
+          "fs.listguard.bucket", "LISTGUARD_BUCKET",
+          "fs.listguard.store.endpoint", "LISTGUARD_STORE_ENDPOINT",
+          "fs.listguard.store.region", "AWS_REGION",
+          "fs.listguard.store.access-key", "AWS_ACCESS_KEY_ID",
+          "fs.listguard.store.secret-key", "AWS_SECRET_ACCESS_KEY");
+
+  private ClientFiles() {}
+
+  static Map<String, String> createEnvironment(Path directory, List<ClusterProcess> processes)
+      throws IOException {
+    Map<String, String> variables = new TreeMap<>();
+    List<Settings> nodes = loadSettings(processes, ProcessRole.INDEX);
+    Settings node = nodes.get(0);
+    variables.put(
+        "LISTGUARD_ENDPOINTS",
+        nodes.stream()
+            .map(settings -> settings.get(NodeSettings.CLIENT_ADDRESS).toString())
+            .collect(joining(",")));
+    variables.put(
+        "LISTGUARD_TOKEN",
+        new TokenSigner(node.get(NodeSettings.SECRET)).createToken(TokenSigner.INITIAL_ADMIN));
+    variables.put("LISTGUARD_STATUS_URL", getScheme(node) + node.get(NodeSettings.HTTP_ADDRESS));
+    node.get(TlsSettings.CA_CERTIFICATE)
+        .ifPresent(file -> variables.put("LISTGUARD_CA_CERTIFICATE", file.toString()));
+    for (Settings gateway : loadSettings(processes, ProcessRole.GATEWAY)) {
+      variables.putIfAbsent(
+          "LISTGUARD_GATEWAY_ENDPOINT",
+          getScheme(gateway) + ProcessRole.GATEWAY.getListenAddresses(gateway).get(0));
+    }
+    variables.put("HADOOP_CONF_DIR", directory.resolve(HADOOP_DIRECTORY).toString());
+    variables.put("AWS_EC2_METADATA_DISABLED", "true");
+    return ImmutableMap.copyOf(variables);
+  }
+
+  private static String getScheme(Settings settings) {
+    return settings.get(TlsSettings.CERTIFICATE).isPresent() ? "https://" : "http://";
+  }
+
+  private static List<Settings> loadSettings(List<ClusterProcess> processes, ProcessRole role)
+      throws IOException {
+    List<Settings> settings = new ArrayList<>();
+    for (ClusterProcess process : processes) {
+      if (process.getRole() == role) {
+        settings.add(process.getSettings());
+      }
+    }
+    return settings;
+  }
+
+  static void writeFiles(Path directory, List<ClusterProcess> processes) throws IOException {
+    Map<String, String> variables = createEnvironment(directory, processes);
+    PrivateFiles.writeText(directory.resolve("cluster.env"), formatShellScript(variables));
+    PrivateFiles.writeText(
+        directory.resolve(HADOOP_DIRECTORY).resolve("core-site.xml"), formatCoreSite(variables));
+  }
+
+  private static String formatShellScript(Map<String, String> variables) {
+    var script = new StringBuilder();
+    variables.forEach(
+        (name, value) ->
+            script.append("export %s='%s'\n".formatted(name, value.replace("'", "'\\''"))));
+    return script.toString();
+  }
+
+  private static String formatCoreSite(Map<String, String> variables) {
+    var xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<configuration>\n");
+    xml.append(
+        formatProperty("fs.AbstractFileSystem.listguard.impl", "io.listguard.hadoop.ListGuardFs"));
+    VARIABLES_BY_HADOOP_KEY.forEach(
+        (key, variable) -> {
+          if (variables.containsKey(variable)) {
+            xml.append(formatProperty(key, variables.get(variable)));
+          }
+        });
+    return xml.append("</configuration>\n").toString();
+  }
+
+  private static String formatProperty(String key, String value) {
+    return "  <property><name>%s</name><value>%s</value></property>\n"
+        .formatted(key, XmlEscapers.xmlContentEscaper().escape(value));
+  }
+}

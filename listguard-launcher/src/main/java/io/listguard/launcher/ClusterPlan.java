@@ -1,0 +1,93 @@
+package io.listguard.launcher;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.io.BaseEncoding;
+import com.google.common.net.HostAndPort;
+import io.listguard.common.Settings;
+import io.listguard.common.Units;
+import io.listguard.server.NodeSettings;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Generates the addresses, credentials and settings of a new cluster. */
+final class ClusterPlan {
+  static final int MAX_PER_ROLE = 32;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path directory;
+  private final Map<ProcessRole, List<String>> hosts;
+  private final int basePort;
+  private final Duration maxLag;
+  private final long incarnation = RANDOM.nextLong(1, Long.MAX_VALUE);
+  private final String clusterSecret = generateSecret(32);
+
+  ClusterPlan(Path directory, Map<ProcessRole, List<String>> hosts, int basePort, Duration maxLag) {
+    this.directory = directory;
+    this.hosts = hosts;
+    this.basePort = basePort;
+    this.maxLag = maxLag;
+  }
+
+  private static String generateSecret(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    RANDOM.nextBytes(bytes);
+    return BaseEncoding.base32().omitPadding().encode(bytes);
+  }
+
+  Map<ClusterProcess, Settings> createSettings() {
+    Map<ClusterProcess, Settings> result = new LinkedHashMap<>();
+    for (ProcessRole role : ProcessRole.values()) {
+      for (int index = 0; index < getHosts(role).size(); index++) {
+        var process = new ClusterProcess(directory, role, index);
+        Settings empty = Settings.of(process.getName(), Map.of());
+        result.put(
+            process,
+            switch (role) {
+              case STORE, GATEWAY -> empty;
+              case INDEX -> addIndexSettings(empty, index);
+            });
+      }
+    }
+    return result;
+  }
+
+  private Settings addIndexSettings(Settings base, int nodeId) {
+    String peers =
+        IntStream.range(0, getHosts(ProcessRole.INDEX).size())
+            .mapToObj(id -> id + "=" + formatAddress(ProcessRole.INDEX, id, 1))
+            .collect(joining(","));
+    return base.with(NodeSettings.NODE_ID, String.valueOf(nodeId))
+        .with(NodeSettings.DATA_DIRECTORY, "data")
+        .with(NodeSettings.CLIENT_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 0))
+        .with(NodeSettings.PEER_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 1))
+        .with(NodeSettings.HTTP_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 2))
+        .with(NodeSettings.PEERS, peers)
+        .with(NodeSettings.INCARNATION, String.valueOf(incarnation))
+        .with(NodeSettings.SECRET, clusterSecret)
+        .with(NodeSettings.LAG_BOUND, Units.formatDuration(maxLag));
+  }
+
+  private List<String> getHosts(ProcessRole role) {
+    return hosts.getOrDefault(role, List.of());
+  }
+
+  private String formatAddress(ProcessRole role, int index, int portIndex) {
+    String host = getHosts(role).get(index);
+    int indexOnHost = Collections.frequency(getHosts(role).subList(0, index), host);
+    int offset =
+        switch (role) {
+          case INDEX -> 3 * indexOnHost;
+          case STORE -> 100 + indexOnHost;
+          case GATEWAY -> 150 + indexOnHost;
+        };
+    return HostAndPort.fromParts(host, basePort + offset + portIndex).toString();
+  }
+}

@@ -1,0 +1,84 @@
+package io.listguard.launcher;
+
+import com.google.common.net.HostAndPort;
+import io.listguard.common.Setting;
+import io.listguard.common.Settings;
+import io.listguard.common.ValueType;
+import io.listguard.server.NodeSettings;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+
+/** The kinds of process in a cluster. Each depends on those before it. */
+public enum ProcessRole {
+  STORE,
+  INDEX,
+  GATEWAY;
+
+  private static final int PROBE_TIMEOUT_MILLIS = 5000;
+
+  /** Returns every setting that the file of such a process may contain. */
+  public List<Setting<?>> getDeclarations() {
+    return switch (this) {
+      case STORE, GATEWAY -> List.of();
+      case INDEX -> NodeSettings.ALL;
+    };
+  }
+
+  String getMainClassName() {
+    return switch (this) {
+      case STORE -> "io.listguard.simulator.Simulator";
+      case INDEX -> "io.listguard.server.IndexNode";
+      case GATEWAY -> "io.listguard.gateway.Gateway";
+    };
+  }
+
+  /** Returns the addresses of a process, the one for its clients first. */
+  public List<HostAndPort> getListenAddresses(Settings settings) {
+    return switch (this) {
+      case STORE, GATEWAY -> List.of();
+      case INDEX ->
+          List.of(
+              settings.get(NodeSettings.CLIENT_ADDRESS),
+              settings.get(NodeSettings.PEER_ADDRESS),
+              settings.get(NodeSettings.HTTP_ADDRESS));
+    };
+  }
+
+  String formatName(int index) {
+    return ValueType.formatConstant(this) + "-" + index;
+  }
+
+  List<String> getDefaultJvmOptions() {
+    return List.of(
+        this == GATEWAY ? "-Xmx1g" : "-Xmx2g",
+        "-XX:MaxGCPauseMillis=30",
+        "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  boolean isReady(Settings settings) {
+    try {
+      if (this == INDEX) {
+        return getHttpStatus("http://" + settings.get(NodeSettings.HTTP_ADDRESS) + "/ready") == 200;
+      }
+      HostAndPort address = getListenAddresses(settings).get(0);
+      new Socket(address.getHost(), address.getPort()).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static int getHttpStatus(String url) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+    try {
+      return connection.getResponseCode();
+    } finally {
+      connection.disconnect();
+    }
+  }
+}
