@@ -1,0 +1,46 @@
+package io.listguard.server.replication;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.listguard.server.storage.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Keeps a data directory to one process, one node, one cluster and one format version. */
+final class DataDirectory {
+  private static final int FORMAT_VERSION = 1;
+
+  private DataDirectory() {}
+
+  /** Creates and locks the directory. Closing the result releases the lock. */
+  static Closeable acquireLock(Path directory) throws IOException {
+    DurableFiles.createDirectories(directory);
+    var lockFile = FileChannel.open(directory.resolve("replication.lock"), CREATE, WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException(directory + " is in use by another process");
+    }
+    return lockFile;
+  }
+
+  /** Writes the identity file of a new directory, or checks that of an existing one. */
+  static void checkIdentity(ReplicationConfig config) throws IOException {
+    String expected =
+        "format=%s node=%s %s".formatted(FORMAT_VERSION, config.nodeId(), config.describeCluster());
+    Path file = config.directory().resolve("identity");
+    if (!Files.exists(file)) {
+      DurableFiles.rename(
+          Files.writeString(file.resolveSibling("identity.new"), expected + "\n"), file);
+    }
+    String actual = Files.readString(file).strip();
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          "%s has \"%s\", but this version and configuration need \"%s\""
+              .formatted(file, actual, expected));
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.listguard.server.replication;
+
+import com.alipay.sofa.jraft.core.State;
+import io.listguard.server.replication.proto.ReplicaState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides when a replica campaigns, resigns or transfers its leadership. It affects only liveness:
+ * Raft is safe whenever an election starts.
+ *
+ * <p>When a quorum reports that it has no reachable leader, the one replica with the latest log
+ * campaigns. So a failover needs no randomized wait and has no split vote, and a node that alone
+ * cannot reach the leader never disturbs it.
+ */
+final class ElectionDriver {
+  /** How many election timeouts a term lasts before it can move to a preferred member. */
+  private static final int BALANCE_DELAY_FACTOR = 4;
+
+  private static final int MAX_BACKOFF_SHIFT = 4;
+
+  /** How many committed entries a successor may not have applied yet. */
+  private static final int MAX_SUCCESSOR_LAG = 8;
+
+  private final Replica replica;
+  private final RaftNode node;
+  private final Peers peers;
+  private final int nodeId;
+  private final long timeoutNanos;
+
+  // Guarded by this.
+  private long observedTerm;
+  private long termStartNanos;
+  private int leaderlessTermCount;
+
+  private int ticksWithoutQuorum;
+  private long lastBalanceNanos;
+  private int transferCount;
+
+  ElectionDriver(Replica replica, RaftNode node, HostContext host) {
+    this.replica = replica;
+    this.node = node;
+    this.peers = host.peers();
+    this.nodeId = host.config().nodeId();
+    this.timeoutNanos = host.electionTimeout().toNanos();
+  }
+
+  /** Returns the member with the latest log, preferring those early in {@code memberIds}. */
+  static Optional<Integer> selectCandidate(
+      List<Integer> memberIds, Map<Integer, ReplicaState> states) {
+    return states.entrySet().stream()
+        .filter(member -> member.getValue().getMayCampaign())
+        .max(
+            Map.Entry.<Integer, ReplicaState>comparingByValue(
+                    Comparator.comparing(RestartRule::getLastEntry))
+                .thenComparing(member -> -memberIds.indexOf(member.getKey())))
+        .map(Map.Entry::getKey);
+  }
+
+  /** Records that the replica has campaigned or voted in {@code term}. */
+  synchronized void recordVote(long term) {
+    if (term > observedTerm) {
+      observedTerm = term;
+      termStartNanos = System.nanoTime();
+      leaderlessTermCount++;
+    }
+  }
+
+  synchronized void recordLeader() {
+    leaderlessTermCount = 0;
+  }
+
+  /** Each consecutive election gets twice as long, so that one finishes even on a slow disk. */
+  synchronized boolean isElectionRunning() {
+    return leaderlessTermCount > 0
+        && System.nanoTime() - termStartNanos
+            < timeoutNanos << Math.min(leaderlessTermCount - 1, MAX_BACKOFF_SHIFT);
+  }
+
+  /** Blocks on the network and the disk. One thread calls it at a time. */
+  void runTick() {
+    RaftLeadership leadership = replica.getLeadership();
+    if (leadership != null) {
+      checkQuorum(leadership);
+      balanceLeader();
+      return;
+    }
+    ticksWithoutQuorum = 0;
+    lastBalanceNanos = System.nanoTime();
+    ReplicaState ownState = replica.getState();
+    if (ownState.getMayCampaign() && !ownState.getHasLeader()) {
+      campaignIfSelected(ownState);
+    }
+  }
+
+  private void campaignIfSelected(ReplicaState ownState) {
+    Map<Integer, ReplicaState> voters = queryStates(replica.getOtherMemberIds());
+    if (voters.values().stream().anyMatch(ReplicaState::getIsLeader)) {
+      return;
+    }
+    voters.put(nodeId, ownState);
+    voters.values().removeIf(state -> state.getHasLeader() || !state.getMayVote());
+    if (voters.size() < replica.getQuorumSize()
+        || !selectCandidate(replica.getMemberIds(), voters).equals(Optional.of(nodeId))
+        || replica.getTerm() != ownState.getTerm()
+        || replica.getState().getHasLeader()) {
+      return;
+    }
+    long term = voters.values().stream().mapToLong(ReplicaState::getTerm).max().orElseThrow();
+    if (node.getState() == State.STATE_CANDIDATE) {
+      term++;
+    }
+    if (term > ownState.getTerm()) {
+      node.leaveTerm(term - 1);
+    }
+    node.startElection(term);
+  }
+
+  private void checkQuorum(RaftLeadership leadership) {
+    long reachableCount = replica.getMemberIds().stream().filter(peers::isReachable).count();
+    // Counting ticks, not time, excludes pauses of this process.
+    ticksWithoutQuorum = reachableCount < replica.getQuorumSize() ? ticksWithoutQuorum + 1 : 0;
+    if (ticksWithoutQuorum * ReplicaHost.TICK_INTERVAL.toNanos() > timeoutNanos) {
+      leadership.resign("no quorum is reachable");
+    }
+  }
+
+  private void balanceLeader() {
+    List<Integer> memberIds = replica.getMemberIds();
+    List<Integer> preferredIds = memberIds.subList(0, memberIds.indexOf(nodeId));
+    long now = System.nanoTime();
+    // The delay grows, so that a node that keeps failing does not keep getting its groups back.
+    long delayNanos =
+        (BALANCE_DELAY_FACTOR * timeoutNanos) << Math.min(transferCount, MAX_BACKOFF_SHIFT);
+    if (preferredIds.stream().noneMatch(peers::isReachable)) {
+      lastBalanceNanos = now;
+    } else if (now - lastBalanceNanos > delayNanos && transferLeadership(preferredIds)) {
+      lastBalanceNanos = now;
+      transferCount++;
+    }
+  }
+
+  /** Starts a transfer to the first of {@code successorIds} that can serve at once, if any. */
+  boolean transferLeadership(List<Integer> successorIds) {
+    ReplicaState ownState = replica.getState();
+    Map<Integer, ReplicaState> states = queryStates(successorIds);
+    for (int successorId : successorIds) {
+      ReplicaState state = states.get(successorId);
+      if (state != null
+          && state.getMayCampaign()
+          && state.getLastTerm() == ownState.getTerm()
+          && state.getAppliedIndex() + MAX_SUCCESSOR_LAG >= ownState.getAppliedIndex()) {
+        node.transferLeadership(successorId);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Map<Integer, ReplicaState> queryStates(List<Integer> nodeIds) {
+    return peers.queryStates(replica.getGroupId(), nodeIds).join();
+  }
+}

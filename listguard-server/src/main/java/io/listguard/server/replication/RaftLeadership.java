@@ -1,0 +1,152 @@
+package io.listguard.server.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowBatchCodec;
+import io.listguard.server.storage.RowReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Leadership} on SOFAJRaft. */
+final class RaftLeadership implements Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLeadership.class);
+
+  private final Replica replica;
+  private final RaftNode node;
+  private final RowReader rows;
+  private final HostContext host;
+  private final long term;
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+
+  /** The state machine completes it, and SOFAJRaft runs it if the outcome is unknown. */
+  final class PendingEntry implements Closure {
+    final CompletableFuture<Long> appliedIndex = new CompletableFuture<>();
+
+    @Override
+    public void run(Status status) {
+      resign("an append failed: " + status);
+      appliedIndex.completeExceptionally(createError(ErrorCode.OUTCOME_UNKNOWN, "has ended"));
+    }
+  }
+
+  RaftLeadership(Replica replica, RaftNode node, RowReader rows, HostContext host, long term) {
+    this.replica = replica;
+    this.node = node;
+    this.rows = rows;
+    this.host = host;
+    this.term = term;
+  }
+
+  @Override
+  public int getGroupId() {
+    return replica.getGroupId();
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public RowReader getRows() {
+    return rows;
+  }
+
+  @Override
+  public CompletableFuture<Void> append(RowBatch batch) {
+    try {
+      return appendEntry(ByteBuffer.wrap(RowBatchCodec.encode(batch))).thenApply(index -> null);
+    } catch (IllegalArgumentException e) {
+      resign(e.toString());
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Returns the entry's index once it is applied. */
+  CompletableFuture<Long> appendEntry(ByteBuffer data) {
+    var pending = new PendingEntry();
+    if (end.isDone() || !node.submitTask(new Task(data, pending, term))) {
+      pending.run(new Status(RaftError.EPERM, "Not the leader"));
+    }
+    return pending.appliedIndex;
+  }
+
+  /**
+   * A later leader needs a quorum that has synced its term. So if a quorum reports no later term
+   * after this call, none had a leader before it. Followers answer on their network thread.
+   */
+  @Override
+  public CompletableFuture<Void> confirm() {
+    if (end.isDone() || replica.getTerm() != term) {
+      return CompletableFuture.failedFuture(createError(ErrorCode.UNAVAILABLE, "has ended"));
+    }
+    List<Integer> followerIds = replica.getOtherMemberIds();
+    int requiredCount = replica.getQuorumSize() - 1;
+    if (requiredCount == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var confirmed = new CompletableFuture<Void>();
+    var successCount = new AtomicInteger();
+    var failureCount = new AtomicInteger();
+    Runnable countFailure =
+        () -> {
+          if (failureCount.incrementAndGet() > followerIds.size() - requiredCount) {
+            confirmed.completeExceptionally(createError(ErrorCode.UNAVAILABLE, "has no quorum"));
+          }
+        };
+    for (int followerId : followerIds) {
+      var request = Peers.newRequest(RaftRequest.Type.GET_TERM, getGroupId());
+      Futures.addCallback(
+          host.peers().call(followerId, request, node.getFallbackTimeout()),
+          reply -> {
+            if (reply.getTerm() > term) {
+              countFailure.run();
+            } else if (successCount.incrementAndGet() == requiredCount) {
+              confirmed.complete(null);
+            }
+          },
+          failure -> countFailure.run());
+    }
+    return confirmed;
+  }
+
+  @Override
+  public void stepDown() {
+    resign("stepDown was called");
+  }
+
+  /** Ends this leadership and its term. */
+  void resign(String reason) {
+    if (!end.isDone()) {
+      markEnded(reason);
+      host.blockingExecutor().execute(() -> node.leaveTerm(term));
+    }
+  }
+
+  void markEnded(String reason) {
+    if (end.complete(null)) {
+      LOG.info("Stopped leading group {} in term {}: {}", getGroupId(), term, reason);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> getEnd() {
+    return end;
+  }
+
+  private RequestException createError(ErrorCode code, String problem) {
+    return new RequestException(
+        code, "Term %s of group %s %s".formatted(term, getGroupId(), problem));
+  }
+}

@@ -1,0 +1,365 @@
+package io.listguard.server.replication;
+
+import static java.util.stream.Collectors.joining;
+
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.Message;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.replication.ReplicaStatus.Role;
+import io.listguard.server.replication.log.GroupState;
+import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.storage.RowStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's member of one group. Every Raft message passes through it in both directions, which
+ * is where the {@link RestartRule} is enforced.
+ */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /** Bounds the replay time and the heap used by a log of small entries. */
+  private static final long MAX_ENTRIES_PER_SNAPSHOT = 100_000;
+
+  private final HostContext host;
+  private final int groupId;
+  private final List<Integer> memberIds;
+  private final List<Integer> otherMemberIds;
+  private final Path directory;
+  private final RowStore rows;
+  private final RowStateMachine stateMachine;
+  private final RestartRule restartRule;
+  private final RaftNode node;
+  private final ElectionDriver elections;
+  private final Executor appendExecutor;
+  private final AtomicBoolean tickRunning = new AtomicBoolean();
+
+  // A follower can acknowledge an entry, and forget it, before this leader has synced it.
+  private final AtomicReference<LogId> lastSentEntry = new AtomicReference<>(new LogId());
+
+  private volatile boolean running;
+  private volatile boolean retiring;
+  private volatile boolean stopped;
+  private volatile @Nullable RaftLeadership lastLeadership;
+  private volatile OptionalInt followedLeaderId = OptionalInt.empty();
+
+  /** Opens the rows. {@code memberIds} is in order of preference as the leader. */
+  Replica(HostContext host, int groupId, List<Integer> memberIds) {
+    this.host = host;
+    this.groupId = groupId;
+    this.memberIds = memberIds;
+    this.otherMemberIds = memberIds.stream().filter(id -> id != host.config().nodeId()).toList();
+    this.directory = host.config().directory().resolve("group-" + groupId);
+    this.rows = new RowStore(host.engine(), directory.resolve("rows"), host.failure()::complete);
+    this.stateMachine = new RowStateMachine(this, rows, host);
+    this.restartRule = new RestartRule(host, groupId);
+    this.node = new RaftNode(host, groupId);
+    this.elections = new ElectionDriver(this, node, host);
+    this.appendExecutor = MoreExecutors.newSequentialExecutor(host.blockingExecutor());
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  List<Integer> getMemberIds() {
+    return memberIds;
+  }
+
+  List<Integer> getOtherMemberIds() {
+    return otherMemberIds;
+  }
+
+  int getQuorumSize() {
+    return memberIds.size() / 2 + 1;
+  }
+
+  long getTerm() {
+    return host.log().getState(groupId).term();
+  }
+
+  /** Starts the periodic work in the background, unless there is none or it is still running. */
+  void scheduleTick() {
+    if (!isSteady() && tickRunning.compareAndSet(false, true)) {
+      host.blockingExecutor().execute(this::runTick);
+    }
+  }
+
+  private boolean isSteady() {
+    return restartRule.checkRecovered()
+        && (getLeadership() == null
+            ? findLeader().isPresent()
+            : memberIds.get(0) == host.config().nodeId()
+                && otherMemberIds.stream().allMatch(host.peers()::isReachable));
+  }
+
+  private synchronized void runTick() {
+    try {
+      if (!stopped && !running) {
+        startIfPermitted();
+      }
+      if (!stopped && running) {
+        elections.runTick();
+      }
+    } catch (RuntimeException e) {
+      host.failure().complete(e);
+    } finally {
+      tickRunning.set(false);
+    }
+  }
+
+  private void startIfPermitted() {
+    if (restartRule.needsStates() && otherMemberIds.stream().allMatch(host.peers()::isReachable)) {
+      Map<Integer, ReplicaState> states = host.peers().queryStates(groupId, otherMemberIds).join();
+      if (states.size() == otherMemberIds.size()) {
+        restartRule.acceptStates(states.values());
+      }
+    }
+    if (!restartRule.needsStates()) {
+      node.start(stateMachine, this::sendRequest, directory.resolve("snapshots"), memberIds);
+      running = true;
+    }
+  }
+
+  /** Returns whether the restart rule was restricting the replica. */
+  boolean confirmDisk() {
+    boolean wasRecovering = !restartRule.checkRecovered();
+    restartRule.confirmDisk();
+    return wasRecovering;
+  }
+
+  /** Throws unless the replica takes part in Raft. */
+  void checkRunning() {
+    if (!running || stopped) {
+      throw createRefusal();
+    }
+  }
+
+  private RequestException createRefusal() {
+    return new RequestException(ErrorCode.UNAVAILABLE, "Group " + groupId + ": " + getWaitReason());
+  }
+
+  CompletableFuture<Message> handleRequest(Message request) {
+    checkRunning();
+    if ((request instanceof TimeoutNowRequest && !mayCampaign())
+        || (request instanceof RequestVoteRequest vote && !admitVoteRequest(vote))) {
+      throw createRefusal();
+    }
+    Executor executor =
+        request instanceof AppendEntriesRequest ? appendExecutor : host.blockingExecutor();
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(node::handleRequest, executor);
+  }
+
+  private CompletableFuture<Message> sendRequest(int nodeId, Message request, Duration timeout) {
+    if (stopped || (request instanceof RequestVoteRequest vote && !admitVoteRequest(vote))) {
+      return CompletableFuture.failedFuture(createRefusal());
+    }
+    if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+      var lastEntry =
+          new LogId(
+              append.getPrevLogIndex() + append.getEntriesCount(),
+              append.getEntries(append.getEntriesCount() - 1).getTerm());
+      lastSentEntry.accumulateAndGet(lastEntry, Comparators::max);
+    }
+    return host.peers().callLibrary(nodeId, groupId, request, timeout);
+  }
+
+  /** Applies to the replica's own requests too, since a candidate votes for itself. */
+  private boolean admitVoteRequest(RequestVoteRequest request) {
+    var candidateEntry = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    if (!restartRule.permitsCandidate(candidateEntry)) {
+      return false;
+    }
+    if (!request.getPreVote() && candidateEntry.compareTo(restartRule.getLastSyncedEntry()) >= 0) {
+      elections.recordVote(request.getTerm());
+    }
+    return true;
+  }
+
+  private boolean mayCampaign() {
+    return running && !retiring && !stopped && restartRule.checkRecovered();
+  }
+
+  /** Does not block. */
+  ReplicaState getState() {
+    LogId lastEntry =
+        Comparators.max(
+            restartRule.getLastSyncedEntry(), Objects.requireNonNull(lastSentEntry.get()));
+    return ReplicaState.newBuilder()
+        .setTerm(getTerm())
+        .setLastTerm(lastEntry.getTerm())
+        .setLastIndex(lastEntry.getIndex())
+        .setAppliedIndex(rows.getAppliedIndex())
+        .setMayVote(running && !stopped)
+        .setMayCampaign(mayCampaign())
+        .setIsLeader(node.getState() == State.STATE_LEADER && !stopped)
+        .setHasLeader(findLeader().isPresent() || elections.isElectionRunning())
+        .build();
+  }
+
+  /** Returns the leader that this replica knows, if that is reachable. */
+  OptionalInt findLeader() {
+    if (node.getState() == State.STATE_LEADER) {
+      return OptionalInt.of(host.config().nodeId());
+    }
+    OptionalInt leaderId = followedLeaderId;
+    return leaderId.isPresent() && host.peers().isLeading(leaderId.getAsInt(), groupId, getTerm())
+        ? leaderId
+        : OptionalInt.empty();
+  }
+
+  void setFollowedLeader(OptionalInt leaderId) {
+    followedLeaderId = leaderId;
+    if (leaderId.isPresent()) {
+      elections.recordLeader();
+    }
+  }
+
+  /** Returns the highest term that this replica certainly does not lead any more. */
+  long getLastEndedTerm() {
+    if (!running || stopped) {
+      return Long.MAX_VALUE;
+    }
+    // SOFAJRaft becomes a candidate before it syncs the new term, so the term is read first.
+    long term = getTerm();
+    State state = node.getState();
+    boolean mayLead = state == State.STATE_LEADER || state == State.STATE_CANDIDATE;
+    return mayLead ? term - 1 : term;
+  }
+
+  /** Called once the term's first entry, and so every earlier one, is applied. */
+  void startLeadership(long term) {
+    elections.recordLeader();
+    RaftLeadership previous = lastLeadership;
+    if (previous != null && previous.getTerm() == term) {
+      // SOFAJRaft resumes a term after a failed transfer, but a term has only one leadership.
+      host.blockingExecutor().execute(() -> node.leaveTerm(term));
+      return;
+    }
+    var leadership = new RaftLeadership(this, node, rows, host, term);
+    lastLeadership = leadership;
+    if (stopped) {
+      stop();
+      return;
+    }
+    LOG.info("Leading group {} in term {}", groupId, term);
+    try {
+      host.listener().onLeadershipStart(leadership);
+    } catch (RuntimeException e) {
+      LOG.error("The leadership listener of group {} failed", groupId, e);
+      leadership.resign(e.toString());
+    }
+  }
+
+  void endLeadership(String reason) {
+    RaftLeadership leadership = lastLeadership;
+    if (leadership != null) {
+      leadership.markEnded(reason);
+    }
+  }
+
+  @Nullable RaftLeadership getLeadership() {
+    RaftLeadership leadership = lastLeadership;
+    return leadership == null || leadership.getEnd().isDone() ? null : leadership;
+  }
+
+  CompletableFuture<Long> getChecksum(long index) {
+    return stateMachine.getChecksum(index);
+  }
+
+  /** A snapshot frees the log only up to the previous one, so one is due every half log. */
+  boolean needsSnapshot(long logBytes) {
+    GroupState state = host.log().getState(groupId);
+    long snapshotIndex = stateMachine.getLastSnapshotId().getIndex();
+    return running
+        && !stopped
+        && (state.lastIndex() - snapshotIndex > MAX_ENTRIES_PER_SNAPSHOT
+            || host.log().countBytesSince(groupId, snapshotIndex + 1) > logBytes / 2
+            || host.log().countBytesSince(groupId, state.firstIndex()) > logBytes + logBytes / 4);
+  }
+
+  CompletableFuture<Void> takeSnapshot() {
+    return node.takeSnapshot();
+  }
+
+  ReplicaStatus getStatus() {
+    GroupState state = host.log().getState(groupId);
+    return new ReplicaStatus(
+        groupId,
+        getRole(),
+        state.term(),
+        findLeader(),
+        rows.getAppliedIndex(),
+        state.lastIndex(),
+        memberIds,
+        getWaitReason());
+  }
+
+  private Role getRole() {
+    if (stopped) {
+      return Role.STOPPED;
+    } else if (!restartRule.checkRecovered()) {
+      return Role.RECOVERING;
+    } else if (getLeadership() != null) {
+      return Role.LEADER;
+    }
+    State state = node.getState();
+    return state == State.STATE_CANDIDATE || state == State.STATE_LEADER
+        ? Role.CANDIDATE
+        : Role.FOLLOWER;
+  }
+
+  private String getWaitReason() {
+    String others = otherMemberIds.stream().map(host.peers()::describeNode).collect(joining(", "));
+    return switch (getRole()) {
+      case STOPPED -> host.failure().thenApply(failure -> "failed: " + failure).getNow("closed");
+      case RECOVERING ->
+          restartRule.needsStates()
+              ? "the disk may be old, so every other replica must report its log: " + others
+              : "the log is behind that of another replica: " + others;
+      case CANDIDATE -> "the election has not finished: " + others;
+      case FOLLOWER -> findLeader().isEmpty() ? "no leader is reachable: " + others : "";
+      case LEADER -> "";
+    };
+  }
+
+  /** Stops campaigning, and returns whether a transfer of the leadership has started. */
+  synchronized boolean retire() {
+    retiring = true;
+    return getLeadership() != null && elections.transferLeadership(otherMemberIds);
+  }
+
+  /** Stops sending and answering Raft messages. Does not block. */
+  void stop() {
+    stopped = true;
+    endLeadership("the replica has stopped");
+  }
+
+  synchronized void close() {
+    stop();
+    if (running) {
+      node.stop();
+    }
+    rows.close();
+  }
+}

@@ -1,0 +1,268 @@
+package io.listguard.server.replication;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.Futures;
+import io.listguard.common.Settings;
+import io.listguard.protocol.rpc.RpcHandler;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.server.replication.log.HighWaterMark;
+import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.proto.RaftResponse;
+import io.listguard.server.replication.proto.ReplicaChecksums;
+import io.listguard.server.storage.StorageEngine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's replicas of all groups. docs/replication.md describes the protocol. */
+public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+  private static final long MAX_SEGMENT_BYTES = 32 << 20;
+  private static final String REPAIR_ADVICE =
+      "If a file is corrupt and the other replicas are intact, empty this node's data directory"
+          + " and restart it.";
+
+  private final HostContext context;
+  private final Closer resources;
+  private final long logBytes;
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final RaftService service;
+  private final ScheduledExecutorService ticker =
+      Executors.newSingleThreadScheduledExecutor(createThreadFactory("replication-ticker"));
+
+  // Used by the ticker thread only.
+
+  private CompletableFuture<Void> logCompaction = completedFuture(null);
+
+  private ReplicaHost(HostContext context, Closer resources) {
+    this.context = context;
+    this.resources = resources;
+    this.logBytes = context.config().settings().get(ReplicationSettings.LOG_SIZE);
+    this.service = new RaftService(context, replicas);
+  }
+
+  /** Opens or creates the data directory. The host then answers state queries. */
+  public static ReplicaHost open(
+      ReplicationConfig config, RpcTransport transport, Leadership.Listener listener)
+      throws IOException {
+    Closer resources = Closer.create();
+    try {
+      resources.register(DataDirectory.acquireLock(config.directory()));
+      DataDirectory.checkIdentity(config);
+    } catch (IOException e) {
+      resources.close();
+      throw e;
+    }
+    try {
+      var host = new ReplicaHost(createContext(config, transport, listener, resources), resources);
+      host.openReplicas();
+      return host;
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw new IOException(Futures.unwrap(e).getMessage() + ". " + REPAIR_ADVICE, e);
+    }
+  }
+
+  private static HostContext createContext(
+      ReplicationConfig config,
+      RpcTransport transport,
+      Leadership.Listener listener,
+      Closer resources)
+      throws IOException {
+    Settings settings = config.settings();
+    var failure = new CompletableFuture<Throwable>();
+    var mark = new HighWaterMark(config.getMarkFile(), config.groupCount());
+    var log =
+        resources.register(
+            new SharedLog(
+                config.directory().resolve("log"),
+                config.groupCount(),
+                Math.min(MAX_SEGMENT_BYTES, settings.get(ReplicationSettings.LOG_SIZE) / 8),
+                mark,
+                failure::complete));
+    var engine =
+        new StorageEngine(
+            settings.get(ReplicationSettings.BLOCK_CACHE_SIZE),
+            settings.get(ReplicationSettings.WRITE_BUFFER_SIZE));
+    resources.register(engine::close);
+    var peers = new Peers(config, transport);
+    resources.register(peers::close);
+    ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("replication-%d"));
+    resources.register(() -> stopExecutor(executor));
+    return new HostContext(
+        config,
+        settings.get(ReplicationSettings.ELECTION_TIMEOUT),
+        log,
+        mark,
+        engine,
+        peers,
+        new ThroughputSnapshotThrottle(
+            settings.get(ReplicationSettings.SNAPSHOT_RATE), /* checkCycleSecs= */ 1),
+        executor,
+        listener,
+        failure);
+  }
+
+  private void openReplicas() {
+    ReplicationConfig config = context.config();
+    List<List<Integer>> groups =
+        Placement.assignReplicas(
+            List.copyOf(config.peerAddresses().keySet()),
+            config.groupCount(),
+            config.replicationFactor());
+    resources.register(() -> runInParallel(replicas.values(), Replica::close));
+    runInParallel(
+        IntStream.range(0, groups.size())
+            .filter(groupId -> groups.get(groupId).contains(config.nodeId()))
+            .boxed()
+            .toList(),
+        groupId -> replicas.put(groupId, new Replica(context, groupId, groups.get(groupId))));
+    Futures.addCallback(context.failure(), this::stopReplicas, this::stopReplicas);
+  }
+
+  private void stopReplicas(Throwable failure) {
+    replicas.values().forEach(Replica::stop);
+    LOG.error("Every replica has stopped. {}", REPAIR_ADVICE, failure);
+  }
+
+  /** Starts recovery and elections. Call it once the other members can reach {@link #handle}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // runTick reports its own failures.
+  public void start() {
+    ticker.scheduleWithFixedDelay(this::runTick, 0, TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void runTick() {
+    try {
+      context.peers().sendPings();
+      replicas.values().forEach(Replica::scheduleTick);
+      if (logCompaction.isDone()) {
+        logCompaction.join();
+        logCompaction = CompletableFuture.runAsync(this::compactLog, context.blockingExecutor());
+      }
+    } catch (RuntimeException | Error e) {
+      context.failure().complete(e);
+    }
+  }
+
+  /** Takes one snapshot at a time, so that the flushes leave the disk to the log. */
+  private void compactLog() {
+    for (Replica replica : replicas.values()) {
+      if (!ticker.isShutdown() && replica.needsSnapshot(logBytes)) {
+        replica.takeSnapshot().join();
+      }
+    }
+    context.log().deleteUnusedSegments();
+  }
+
+  @Override
+  public CompletableFuture<RpcMessage<RaftResponse>> handle(
+      Principal principal, RpcMessage<RaftRequest> request) {
+    return Futures.call(() -> service.handleRequest(request));
+  }
+
+  /** Returns this node's replicas in order of group id. Does not block. */
+  public List<ReplicaStatus> getStatus() {
+    return replicas.values().stream().map(Replica::getStatus).toList();
+  }
+
+  /** Returns a hint, also for a group with no replica on this node. Does not block. */
+  public OptionalInt findLeader(int groupId) {
+    return service.findLeader(groupId);
+  }
+
+  /**
+   * Lifts the restart rule, on an operator's statement that this disk was never emptied or
+   * restored. If that is false, acknowledged writes can be lost. Returns how many replicas waited.
+   */
+  @CanIgnoreReturnValue
+  public int confirmDisk() {
+    int waitingCount = 0;
+    for (Replica replica : replicas.values()) {
+      waitingCount += replica.confirmDisk() ? 1 : 0;
+    }
+    LOG.warn("An operator confirmed the disk, which released {} replicas", waitingCount);
+    return waitingCount;
+  }
+
+  /** Has every replica of a group hash its rows at one log index. Fails if one does not answer. */
+  public CompletableFuture<ReplicaChecksums> compareReplicas(int groupId) {
+    return Futures.call(() -> service.compareReplicas(groupId));
+  }
+
+  /** Completes when a sync, an apply or a read has failed and the replicas stop. */
+  public CompletableFuture<Throwable> getFailure() {
+    return context.failure().copy();
+  }
+
+  /** Transfers this node's leaderships, stops its replicas and removes the high-water mark. */
+  @Override
+  public synchronized void close() {
+    if (ticker.isShutdown()) {
+      return;
+    }
+    stopExecutor(ticker);
+    logCompaction.exceptionally(failure -> null).join();
+    try (resources) {
+      runInParallel(replicas.values(), this::retireReplica);
+      if (!context.failure().isDone()) {
+        context.mark().delete();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void retireReplica(Replica replica) {
+    long deadlineNanos = System.nanoTime() + context.electionTimeout().multipliedBy(2).toNanos();
+    if (replica.retire()) {
+      while (replica.findLeader().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+      }
+    }
+  }
+
+  private <T> void runInParallel(Collection<T> items, Consumer<T> action) {
+    CompletableFuture.allOf(
+            items.stream()
+                .map(
+                    item ->
+                        completedFuture(item).thenAcceptAsync(action, context.blockingExecutor()))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private static ThreadFactory createThreadFactory(String nameFormat) {
+    return new ThreadFactoryBuilder().setDaemon(true).setNameFormat(nameFormat).build();
+  }
+
+  /** Never interrupts, because an interrupt closes the file channel that a thread is using. */
+  private static void stopExecutor(ExecutorService executor) {
+    executor.shutdown();
+    Uninterruptibles.awaitTerminationUninterruptibly(executor);
+  }
+}

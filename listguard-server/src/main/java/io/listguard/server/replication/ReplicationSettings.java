@@ -1,0 +1,62 @@
+package io.listguard.server.replication;
+
+import io.listguard.common.Setting;
+import io.listguard.common.ValueType;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of {@link ReplicaHost}. */
+public final class ReplicationSettings {
+  private static final ValueType<Long> BUFFER_SIZE =
+      ValueType.SIZE.filter("a size of at least 1MiB", bytes -> bytes >= 1 << 20);
+
+  public static final Setting<Duration> ELECTION_TIMEOUT =
+      new Setting<>(
+          "replication.election-timeout",
+          ValueType.DURATION.filter(
+              "a duration from 100ms to 1m",
+              timeout -> timeout.toMillis() >= 100 && timeout.toMillis() <= 60_000),
+          "750ms",
+          "How long a node may be silent before its groups elect other leaders.");
+  public static final Setting<Long> LOG_SIZE =
+      new Setting<>(
+          "replication.log-size",
+          BUFFER_SIZE,
+          "512MiB",
+          "Raft log kept per node. A replica that misses over half of it may need a snapshot.");
+  public static final Setting<Long> SNAPSHOT_RATE =
+      new Setting<>(
+          "replication.snapshot-rate",
+          BUFFER_SIZE,
+          "128MiB",
+          "Snapshot bytes that a node sends or receives per second.");
+  public static final Setting<Path> MARK_DIRECTORY =
+      Setting.ofPath(
+          "replication.mark-directory",
+          "/dev/shm",
+          "Holds the high-water mark. Must be in memory, never on a disk that can be restored.");
+  public static final Setting<Long> BLOCK_CACHE_SIZE =
+      new Setting<>(
+          "storage.block-cache-size",
+          BUFFER_SIZE,
+          "1GiB",
+          "Native memory for cached rows, indexes and filters of all groups.");
+  public static final Setting<Long> WRITE_BUFFER_SIZE =
+      new Setting<>(
+          "storage.write-buffer-size",
+          BUFFER_SIZE,
+          "512MiB",
+          "Native memory for the unflushed rows of all groups.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          ELECTION_TIMEOUT,
+          LOG_SIZE,
+          SNAPSHOT_RATE,
+          MARK_DIRECTORY,
+          BLOCK_CACHE_SIZE,
+          WRITE_BUFFER_SIZE);
+
+  private ReplicationSettings() {}
+}

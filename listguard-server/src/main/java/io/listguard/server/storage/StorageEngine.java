@@ -1,0 +1,110 @@
+package io.listguard.server.storage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options and the native memory budget that all {@link RowStore}s of a node share. */
+public final class StorageEngine implements AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int CACHE_SHARD_BITS = 4;
+  private static final double CACHE_INDEX_SHARE = 0.5;
+
+  /** A scan that skips this many delete markers or old values in a memtable causes its flush. */
+  private static final int FLUSH_TRIGGER_SKIP_COUNT = 5_000;
+
+  /** A file is compacted at once if half of any this many consecutive keys are delete markers. */
+  private static final int DELETION_WINDOW_SIZE = 2_000;
+
+  private static final int MAX_MEMTABLE_RANGE_DELETIONS = 200;
+
+  private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  final Options options;
+  final WriteOptions writeOptions;
+
+  public StorageEngine(long blockCacheBytes, long writeBufferBytes) {
+    RocksDB.loadLibrary();
+    // Memtables, indexes and filters are charged to the cache, so its capacity bounds them all.
+    Cache cache =
+        register(
+            new LRUCache(
+                blockCacheBytes + writeBufferBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_SHARE));
+    options =
+        register(
+            new Options(createDatabaseOptions(cache, writeBufferBytes), createTableOptions(cache)));
+    options.setTablePropertiesCollectorFactory(
+        List.of(
+            register(
+                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                    DELETION_WINDOW_SIZE, DELETION_WINDOW_SIZE / 2, 0.5))));
+    // The Raft log is the write-ahead log.
+    writeOptions = register(new WriteOptions()).setDisableWAL(true);
+  }
+
+  private DBOptions createDatabaseOptions(Cache cache, long writeBufferBytes) {
+    return register(new DBOptions())
+        .setCreateIfMissing(true)
+        .setWriteBufferManager(register(new WriteBufferManager(writeBufferBytes, cache)))
+        .setMaxBackgroundJobs(Math.max(2, Runtime.getRuntime().availableProcessors() / 2))
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxManifestFileSize(4 << 20)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0);
+  }
+
+  private ColumnFamilyOptions createTableOptions(Cache cache) {
+    var withoutSetter = new Properties();
+    withoutSetter.setProperty(
+        "memtable_op_scan_flush_trigger", String.valueOf(FLUSH_TRIGGER_SKIP_COUNT));
+    return register(
+            Objects.requireNonNull(
+                ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetter)))
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)))
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true))
+        .setWriteBufferSize(32 << 20)
+        .setMaxWriteBufferNumber(4)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.01)
+        .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
+        .setTargetFileSizeBase(16 << 20)
+        .setMaxBytesForLevelBase(64 << 20)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+  }
+
+  private <T extends AbstractNativeReference> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Requires that every store is closed. */
+  @Override
+  public void close() {
+    resources.forEach(AbstractNativeReference::close);
+  }
+}
