@@ -2,6 +2,7 @@ package io.listguard.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Deletes and renames that take effect at one instant, or not at all. The deletes are applied
@@ -29,6 +30,18 @@ public final class Batch {
 
   public int getOperationCount() {
     return deletions.size() + moves.size();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Batch batch
+        && deletions.equals(batch.deletions)
+        && moves.equals(batch.moves);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(deletions, moves);
   }
 
   List<Deletion> getDeletions() {

@@ -27,15 +27,19 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException}. By default all clients of a JVM share their daemon threads.
  */
 public final class ClientBuilder {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(9);
+  public static final Duration DEFAULT_STORE_TIMEOUT = Duration.ofMinutes(2);
+  public static final int DEFAULT_PART_SIZE = 16 << 20;
+
   private static final String ENDPOINTS = "LISTGUARD_ENDPOINTS";
   private static final String TOKEN = "LISTGUARD_TOKEN";
   private static final String CA_CERTIFICATE = "LISTGUARD_CA_CERTIFICATE";
 
   private final Map<String, String> variables = new HashMap<>();
-  private Duration timeout = Duration.ofSeconds(9);
-  private Duration storeTimeout = Duration.ofMinutes(2);
   private long listingCacheBytes = 32 << 20;
-  private int partSize = 16 << 20;
+  private Duration timeout = DEFAULT_TIMEOUT;
+  private Duration storeTimeout = DEFAULT_STORE_TIMEOUT;
+  private int partSize = DEFAULT_PART_SIZE;
   private @Nullable Scheduler scheduler;
   private @Nullable RpcTransport transport;
   private @Nullable ObjectStore store;

@@ -1,0 +1,133 @@
+package io.listguard.client;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.rpc.RpcChannel;
+import io.listguard.protocol.rpc.RpcException;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.RequestId;
+import io.listguard.protocol.wire.Response;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Three nodes on simulated time that hold one directory and count the files created in it. */
+final class FakeIndex implements RpcTransport {
+  /** What happens to one attempt. */
+  enum Fault {
+    NONE,
+    CONNECTION_REFUSED,
+    NO_QUORUM,
+    OVERLOADED,
+    PERMISSION_DENIED,
+    REQUEST_LOST,
+    REPLY_LOST,
+    DELAYED
+  }
+
+  final SimulatedScheduler scheduler;
+  IntFunction<Fault> faultOfNode = node -> Fault.NONE;
+  long directoryId = 1;
+  long incarnation = 1;
+  int createdFileCount;
+  int attemptCount;
+
+  private final Map<RequestId, Response> loggedResults = new HashMap<>();
+
+  FakeIndex(long seed) {
+    scheduler = new SimulatedScheduler(seed);
+  }
+
+  ListGuardClient createClient() {
+    return ListGuardClient.builder()
+        .endpoints("node:0,node:1,node:2")
+        .scheduler(scheduler)
+        .transport(this)
+        .build();
+  }
+
+  @Override
+  public RpcChannel openChannel(HostAndPort address) {
+    return new RpcChannel() {
+      @Override
+      @SuppressWarnings("unchecked") // The client service has one reply type.
+      public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
+          RpcService service, RpcMessage<?> request, Parser<T> parser, Duration timeout) {
+        return runAttempt(address.getPort(), (Request) request.message(), timeout)
+            .thenApply(response -> RpcMessage.of((T) addClusterTime(response)));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private Response addClusterTime(Response response) {
+    return response.toBuilder()
+        .setIncarnation(incarnation)
+        .setTimestamp(scheduler.nanoTime() + 1)
+        .build();
+  }
+
+  private CompletableFuture<Response> runAttempt(int node, Request request, Duration timeout) {
+    attemptCount++;
+    var reply = new CompletableFuture<Response>();
+    scheduler.schedule(
+        timeout, () -> reply.completeExceptionally(RpcException.unanswered("timeout")));
+    Runnable answer = () -> reply.complete(execute(request));
+    switch (faultOfNode.apply(node)) {
+      case NONE -> scheduler.schedule(Duration.ofMillis(1), answer);
+      case DELAYED ->
+          scheduler.schedule(Duration.ofMillis(scheduler.getRandom().nextInt(20_000)), answer);
+      case CONNECTION_REFUSED -> reply.completeExceptionally(RpcException.neverSent("refused"));
+      case NO_QUORUM -> reply.complete(createFailure(ErrorCode.UNAVAILABLE, false));
+      case OVERLOADED -> reply.complete(createFailure(ErrorCode.OVERLOADED, false));
+      case PERMISSION_DENIED -> reply.complete(createFailure(ErrorCode.PERMISSION_DENIED, false));
+      case REPLY_LOST -> execute(request);
+      case REQUEST_LOST -> {}
+    }
+    return reply;
+  }
+
+  private Response execute(Request request) {
+    if (request.hasResolve()) {
+      return Response.newBuilder()
+          .setResolve(DirectoryHandle.newBuilder().setDirectoryId(directoryId))
+          .build();
+    }
+    MutationRequest mutation = request.getMutation();
+    if (request.getIncarnation() != incarnation) {
+      return createFailure(ErrorCode.WRONG_INCARNATION, false);
+    }
+    long ageNanos = scheduler.nanoTime() - mutation.getRequestId().getTimestamp();
+    if (ageNanos > Duration.ofMinutes(1).toNanos()) {
+      return createFailure(ErrorCode.REQUEST_EXPIRED, false);
+    }
+    return loggedResults.computeIfAbsent(mutation.getRequestId(), unused -> createFile(mutation));
+  }
+
+  private Response createFile(MutationRequest mutation) {
+    if (mutation.getCreateFile().getTarget().getParent().getDirectoryId() != directoryId) {
+      return createFailure(ErrorCode.DIRECTORY_MOVED, true);
+    }
+    createdFileCount++;
+    return Response.getDefaultInstance();
+  }
+
+  private static Response createFailure(ErrorCode code, boolean logged) {
+    return Response.newBuilder()
+        .setFailure(Failure.newBuilder().setCode(code).setLogged(logged))
+        .build();
+  }
+}

@@ -1,0 +1,119 @@
+package io.listguard.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.FakeIndex.Fault;
+import io.listguard.protocol.wire.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.statistics.Statistics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RetryTest {
+  private static final Duration MAX_CALL_TIME = Duration.ofSeconds(10);
+
+  private FakeIndex index = new FakeIndex(1);
+  private ListGuardClient client = index.createClient();
+
+  @Property(tries = 3000, seed = "1")
+  void outcomeMatchesEffect(@ForAll long seed, @ForAll @Size(min = 1, max = 6) List<Fault> faults) {
+    index = new FakeIndex(seed);
+    client = index.createClient();
+    var random = index.scheduler.getRandom();
+    assertThat(awaitFailure(putFile())).isEmpty();
+    index.createdFileCount = 0;
+    index.faultOfNode =
+        node -> {
+          index.directoryId += random.nextInt(8) == 0 ? 1 : 0;
+          return faults.get(random.nextInt(faults.size()));
+        };
+
+    Optional<ErrorCode> failure = awaitFailure(putFile());
+    index.scheduler.runFor(Duration.ofMinutes(1));
+
+    boolean unknown = failure.equals(Optional.of(ErrorCode.OUTCOME_UNKNOWN));
+    int minCount = failure.isEmpty() ? 1 : 0;
+    int maxCount = unknown ? 1 : minCount;
+    assertThat(index.createdFileCount).isBetween(minCount, maxCount);
+    Statistics.collect(minCount + maxCount);
+    Statistics.coverage(
+        outcomes -> List.of(0, 1, 2).forEach(sum -> outcomes.check(sum).count(n -> n > 100)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONNECTION_REFUSED", "NO_QUORUM", "REQUEST_LOST", "REPLY_LOST", "DELAYED"})
+  void oneFaultyNodeDelaysOneCall(Fault fault) {
+    for (int faultyNode : new int[] {0, 1, 2, 0, 1, 2}) {
+      index.faultOfNode = node -> node == faultyNode ? fault : Fault.NONE;
+      assertThat(awaitFailure(putFile(), Duration.ofMillis(1100))).isEmpty();
+      if (fault != Fault.DELAYED) {
+        assertThat(awaitFailure(putFile(), Duration.ofMillis(10))).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void refusalByEveryNodeIsNotApplied() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    index.faultOfNode = node -> node == 0 ? Fault.NO_QUORUM : Fault.CONNECTION_REFUSED;
+    assertThat(awaitFailure(putFile())).contains(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void cachedParentCostsOneRequest() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    index.attemptCount = 0;
+    assertThat(awaitFailure(putFile())).isEmpty();
+    assertThat(index.attemptCount).isOne();
+  }
+
+  @Test
+  void onlyOneShotCallsFollowAMovedDirectory() {
+    Upload upload = startUpload();
+    index.directoryId++;
+    assertThat(awaitFailure(upload.commit())).contains(ErrorCode.DIRECTORY_MOVED);
+    assertThat(awaitFailure(putFile())).isEmpty();
+    assertThat(index.createdFileCount).isOne();
+  }
+
+  @Test
+  void onlyOneShotCallsSurviveARestore() {
+    Upload upload = startUpload();
+    index.incarnation++;
+    assertThat(awaitFailure(putFile())).isEmpty();
+    assertThat(awaitFailure(upload.commit())).contains(ErrorCode.WRONG_INCARNATION);
+  }
+
+  @Test
+  void uploadCommitsAfterAnIdleHour() {
+    Upload upload = startUpload();
+    index.scheduler.runFor(Duration.ofHours(1));
+    assertThat(awaitFailure(upload.commit())).isEmpty();
+  }
+
+  private Upload startUpload() {
+    return index.scheduler.await(client.createAsync("/directory/file", CreateOptions.EXCLUSIVE));
+  }
+
+  private CompletableFuture<FileInfo> putFile() {
+    return client.putAsync("/directory/file", new byte[0], CreateOptions.OVERWRITE);
+  }
+
+  private Optional<ErrorCode> awaitFailure(CompletableFuture<?> call) {
+    return awaitFailure(call, MAX_CALL_TIME);
+  }
+
+  private Optional<ErrorCode> awaitFailure(CompletableFuture<?> call, Duration timeout) {
+    assertThat(index.scheduler.runUntil(call::isDone, timeout)).as("ended in time").isTrue();
+    return call.handle((unused, failure) -> Optional.ofNullable((ListGuardException) failure))
+        .join()
+        .map(ListGuardException::getCode);
+  }
+}
