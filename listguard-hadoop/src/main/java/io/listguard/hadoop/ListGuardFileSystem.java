@@ -1,0 +1,419 @@
+package io.listguard.hadoop;
+
+import com.google.common.collect.Iterators;
+import io.listguard.client.CreateOptions;
+import io.listguard.client.DeleteMode;
+import io.listguard.client.FileInfo;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
+import io.listguard.client.ListGuardOutputStream;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.protocol.listing.ListingCursor;
+import io.listguard.protocol.wire.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CommonPathCapabilities;
+import org.apache.hadoop.fs.ContentSummary;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.Progressable;
+import org.jspecify.annotations.Nullable;
+
+/** The file system of {@code listguard://BUCKET/} URIs. docs/hadoop.md compares it with HDFS. */
+@SuppressWarnings("NullAway.Init") // Hadoop calls initialize() before any other method.
+public final class ListGuardFileSystem extends FileSystem {
+  public static final String SCHEME = "listguard";
+
+  private static final long DEFAULT_BLOCK_SIZE = 128 << 20;
+
+  private final Function<ClientSettings, ListGuardClient> clientFactory;
+  private ListGuardClient client;
+  private URI uri;
+  private StatusFactory statuses;
+  private volatile Path workingDirectory;
+
+  public ListGuardFileSystem() {
+    this(ClientSettings::createClient);
+  }
+
+  ListGuardFileSystem(Function<ClientSettings, ListGuardClient> clientFactory) {
+    this.clientFactory = clientFactory;
+  }
+
+  @Override
+  public void initialize(URI name, Configuration configuration) throws IOException {
+    if (name.getAuthority() == null) {
+      throw new IOException("Expected a URI of the form listguard://BUCKET/PATH, got " + name);
+    }
+    super.initialize(name, configuration);
+    setConf(configuration);
+    uri = URI.create(SCHEME + "://" + name.getRawAuthority());
+    String user = UserGroupInformation.getCurrentUser().getShortUserName();
+    workingDirectory = new Path(SCHEME, uri.getAuthority(), "/user/" + user);
+    statuses =
+        new StatusFactory(
+            user, configuration.getLongBytes("fs.listguard.block-size", DEFAULT_BLOCK_SIZE));
+    try {
+      client = clientFactory.apply(ClientSettings.readFrom(configuration, uri.getAuthority()));
+    } catch (IllegalArgumentException e) {
+      throw ClientSettings.translateFailure(e);
+    }
+  }
+
+  /** Returns the underlying client, which this file system closes. */
+  public ListGuardClient getClient() {
+    return client;
+  }
+
+  /** Returns the form of {@code path} that the client takes. */
+  public String toClientPath(Path path) {
+    checkPath(path);
+    String text = path.toUri().getPath();
+    return text.isEmpty() && path.toUri().getAuthority() != null
+        ? "/"
+        : fixRelativePart(path).toUri().getPath();
+  }
+
+  @Override
+  public Path makeQualified(Path path) {
+    // Resolving two parsed URIs is several times cheaper than the inherited parse.
+    return path.isAbsoluteAndSchemeAuthorityNull()
+        ? new Path(uri.resolve(path.toUri()))
+        : super.makeQualified(path);
+  }
+
+  @Override
+  public FileStatus getFileStatus(Path path) throws IOException {
+    statistics.incrementReadOps(1);
+    String target = toClientPath(path);
+    FileInfo info =
+        awaitLookup(client.lookupAsync(target), target)
+            .orElseThrow(() -> new FileNotFoundException("No such file or directory: " + path));
+    return statuses.createStatus(
+        makeQualified(path), info.isDirectory(), info.length(), info.modificationTimeMillis());
+  }
+
+  private static Optional<FileInfo> awaitLookup(CompletableFuture<FileInfo> lookup, String path)
+      throws IOException {
+    try {
+      return Optional.of(HadoopErrors.awaitResult(lookup));
+    } catch (ListGuardException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw HadoopErrors.translateFailure(e, path);
+    }
+  }
+
+  private boolean isExistingDirectory(String path) throws IOException {
+    return awaitLookup(client.lookupAsync(path), path).filter(FileInfo::isDirectory).isPresent();
+  }
+
+  @Override
+  public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+    statistics.incrementReadOps(1);
+    String target = toClientPath(path);
+    try {
+      return new FSDataInputStream(new HadoopInputStream(client.open(target), statistics));
+    } catch (ListGuardException e) {
+      throw e.getCode() == ErrorCode.IS_A_DIRECTORY
+          ? new FileNotFoundException(e.getMessage())
+          : HadoopErrors.translateFailure(e, target);
+    }
+  }
+
+  @Override
+  public FSDataOutputStream create(
+      Path path,
+      FsPermission permission,
+      boolean overwrite,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress)
+      throws IOException {
+    return createStream(path, overwrite, /* createParents= */ true);
+  }
+
+  @Override
+  public FSDataOutputStream createNonRecursive(
+      Path path,
+      FsPermission permission,
+      EnumSet<CreateFlag> flags,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress)
+      throws IOException {
+    return createStream(path, flags, /* createParents= */ false);
+  }
+
+  FSDataOutputStream createStream(Path path, EnumSet<CreateFlag> flags, boolean createParents)
+      throws IOException {
+    if (flags.contains(CreateFlag.APPEND)) {
+      return append(path);
+    }
+    if (!flags.contains(CreateFlag.CREATE)) {
+      CreateFlag.validate(path, exists(path), flags);
+    }
+    return createStream(path, flags.contains(CreateFlag.OVERWRITE), createParents);
+  }
+
+  private FSDataOutputStream createStream(Path path, boolean overwrite, boolean createParents)
+      throws IOException {
+    statistics.incrementWriteOps(1);
+    String target = toClientPath(path);
+    CreateOptions options = overwrite ? CreateOptions.OVERWRITE : CreateOptions.EXCLUSIVE;
+    // close() decides. This lookup shares the round trip of create() and only fails a writer early.
+    CompletableFuture<FileInfo> lookup = client.lookupAsync(target);
+    ListGuardOutputStream output;
+    try {
+      output = client.create(target, createParents ? options.withParents() : options);
+    } catch (ListGuardException e) {
+      throw HadoopErrors.translateFailure(e, target);
+    }
+    if (awaitLookup(lookup, target).filter(info -> info.isDirectory() || !overwrite).isPresent()) {
+      throw new FileAlreadyExistsException(path + " already exists");
+    }
+    return new HadoopOutputStream(output, target, statistics);
+  }
+
+  @Override
+  @SuppressWarnings("DoNotCallSuggester") // Callers hold a FileSystem.
+  public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) {
+    throw new UnsupportedOperationException("Cannot append to " + path + ": files are immutable");
+  }
+
+  @Override
+  public boolean mkdirs(Path path, FsPermission permission) throws IOException {
+    createDirectory(path, /* createParents= */ true);
+    return true;
+  }
+
+  /** Succeeds if {@code path} is a directory already. */
+  void createDirectory(Path path, boolean createParents) throws IOException {
+    statistics.incrementWriteOps(1);
+    String target = toClientPath(path);
+    try {
+      if (createParents || target.equals("/")) {
+        client.createDirectories(target);
+      } else {
+        client.createDirectory(target);
+      }
+    } catch (ListGuardException e) {
+      if (e.getCode() == ErrorCode.NOT_A_DIRECTORY && exists(path)) {
+        throw new FileAlreadyExistsException(path + " is a file");
+      }
+      if (e.getCode() != ErrorCode.ALREADY_EXISTS || !isExistingDirectory(target)) {
+        throw HadoopErrors.translateFailure(e, target);
+      }
+    }
+  }
+
+  /** Tries the exact destination first, so that the usual rename takes one round trip. */
+  @Override
+  public boolean rename(Path sourcePath, Path destinationPath) throws IOException {
+    String source = toClientPath(sourcePath);
+    String destination = toClientPath(destinationPath);
+    if (source.equals("/") || destination.startsWith(source + "/")) {
+      return false;
+    }
+    if (tryRename(source, destination)) {
+      return true;
+    }
+    String child =
+        (destination.equals("/") ? "" : destination) + source.substring(source.lastIndexOf('/'));
+    return isExistingDirectory(destination) && tryRename(source, child);
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // FileUtil.rename calls it, and the default is not atomic.
+  protected void rename(Path source, Path destination, Options.Rename... options)
+      throws IOException {
+    renameExactly(
+        toClientPath(source),
+        toClientPath(destination),
+        Arrays.asList(options).contains(Options.Rename.OVERWRITE));
+  }
+
+  private boolean tryRename(String source, String destination) throws IOException {
+    if (source.equals(destination)) {
+      return awaitLookup(client.lookupAsync(source), source).isPresent();
+    }
+    try {
+      renameExactly(source, destination, /* overwrite= */ false);
+      return true;
+    } catch (FileNotFoundException | FileAlreadyExistsException | ParentNotDirectoryException e) {
+      return false;
+    }
+  }
+
+  private void renameExactly(String source, String destination, boolean overwrite)
+      throws IOException {
+    statistics.incrementWriteOps(1);
+    try {
+      client.rename(source, destination, overwrite);
+    } catch (ListGuardException e) {
+      throw HadoopErrors.translateFailure(e, destination);
+    }
+  }
+
+  @Override
+  public boolean delete(Path path, boolean recursive) throws IOException {
+    statistics.incrementWriteOps(1);
+    String target = toClientPath(path);
+    try {
+      if (!target.equals("/")) {
+        client.delete(
+            target, recursive ? DeleteMode.RECURSIVE : DeleteMode.FILE_OR_EMPTY_DIRECTORY);
+        return true;
+      }
+      if (!recursive && client.list(target).getEntryCount() > 0) {
+        throw new PathIsNotEmptyDirectoryException(target);
+      }
+    } catch (ListGuardException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
+        throw HadoopErrors.translateFailure(e, target);
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public FileStatus[] listStatus(Path path) throws IOException {
+    Listing listing = fetchListing(path, ListOptions.CHILDREN);
+    Iterator<FileStatus> entries = statuses.iterateListing(makeQualified(path), listing);
+    var result = new FileStatus[Math.toIntExact(listing.getEntryCount())];
+    Arrays.setAll(result, unused -> entries.next());
+    return result;
+  }
+
+  @Override
+  public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
+    return new StatusIterator<>(iterateStatuses(path, ListOptions.CHILDREN), status -> status);
+  }
+
+  @Override
+  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path, PathFilter filter)
+      throws IOException {
+    return listLocated(path, ListOptions.CHILDREN, status -> filter.accept(status.getPath()));
+  }
+
+  @Override
+  public RemoteIterator<LocatedFileStatus> listFiles(Path path, boolean recursive)
+      throws IOException {
+    return listLocated(
+        path, recursive ? ListOptions.RECURSIVE : ListOptions.CHILDREN, FileStatus::isFile);
+  }
+
+  private RemoteIterator<LocatedFileStatus> listLocated(
+      Path path, ListOptions options, Predicate<FileStatus> filter) throws IOException {
+    return new StatusIterator<>(
+        Iterators.filter(iterateStatuses(path, options), filter::test),
+        status ->
+            new LocatedFileStatus(
+                status,
+                status.isFile() ? getFileBlockLocations(status, 0, status.getLen()) : null));
+  }
+
+  @Override
+  public ContentSummary getContentSummary(Path path) throws IOException {
+    Listing listing = fetchListing(path, ListOptions.RECURSIVE);
+    long fileCount = 0;
+    long length = 0;
+    for (ListingCursor cursor = listing.openCursor(); cursor.advance(); ) {
+      fileCount += cursor.isDirectory() ? 0 : 1;
+      length += cursor.getLength();
+    }
+    return new ContentSummary.Builder()
+        .length(length)
+        .fileCount(fileCount)
+        .directoryCount(listing.isFile() ? 0 : 1 + listing.getEntryCount() - fileCount)
+        .spaceConsumed(length)
+        .build();
+  }
+
+  private Iterator<FileStatus> iterateStatuses(Path path, ListOptions options) throws IOException {
+    return statuses.iterateListing(makeQualified(path), fetchListing(path, options));
+  }
+
+  private Listing fetchListing(Path path, ListOptions options) throws IOException {
+    statistics.incrementReadOps(1);
+    String target = toClientPath(path);
+    try {
+      return client.list(target, options);
+    } catch (ListGuardException e) {
+      throw HadoopErrors.translateFailure(e, target);
+    }
+  }
+
+  @Override
+  public boolean hasPathCapability(Path path, String capability) throws IOException {
+    return super.hasPathCapability(path, capability)
+        || capability.equalsIgnoreCase(StreamCapabilities.VECTOREDIO)
+        || capability.equalsIgnoreCase(CommonPathCapabilities.VIRTUAL_BLOCK_LOCATIONS);
+  }
+
+  @Override
+  public String getScheme() {
+    return SCHEME;
+  }
+
+  @Override
+  public URI getUri() {
+    return uri;
+  }
+
+  /** There are no delegation tokens, and the default would resolve the bucket as a host name. */
+  @Override
+  public @Nullable String getCanonicalServiceName() {
+    return null;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Its replacement delegates to it.
+  public long getDefaultBlockSize() {
+    return statuses.blockSize();
+  }
+
+  @Override
+  public Path getWorkingDirectory() {
+    return workingDirectory;
+  }
+
+  @Override
+  public void setWorkingDirectory(Path directory) {
+    workingDirectory = makeQualified(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ListGuardClient unused = client) {
+      super.close();
+    }
+  }
+}

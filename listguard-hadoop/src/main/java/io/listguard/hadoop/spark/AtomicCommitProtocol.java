@@ -1,0 +1,83 @@
+package io.listguard.hadoop.spark;
+
+import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.commit.AtomicCommitter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.OutputCommitter;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.spark.internal.io.FileNameSpec;
+import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol;
+
+/**
+ * The value for {@code spark.sql.sources.commitProtocolClass}. It commits {@code listguard://}
+ * output with an {@link AtomicCommitter} and defers the deletes of an overwrite to the job commit.
+ * Other output keeps Spark's default behaviour.
+ *
+ * <p>No overridden method has a Scala collection in its signature, so that one class file links
+ * with Scala 2.12 and 2.13.
+ */
+public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol {
+  private static final long serialVersionUID = 1L;
+
+  private final String jobId;
+  private final String outputPath;
+  private final boolean replacePartitions;
+  private final List<Path> replacedPaths = new ArrayList<>();
+
+  public AtomicCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite) {
+    super(jobId, outputPath, dynamicPartitionOverwrite && !isListGuardPath(outputPath));
+    this.jobId = jobId;
+    this.outputPath = outputPath;
+    this.replacePartitions = dynamicPartitionOverwrite;
+  }
+
+  private static boolean isListGuardPath(String path) {
+    return path.startsWith(ListGuardFileSystem.SCHEME + ":");
+  }
+
+  @Override
+  public OutputCommitter setupCommitter(TaskAttemptContext context) {
+    if (!isListGuardPath(outputPath)) {
+      return super.setupCommitter(context);
+    }
+    try {
+      return new AtomicCommitter(new Path(outputPath), context, jobId) {
+        @Override
+        protected Collection<Path> getReplacedPaths() {
+          return replacedPaths;
+        }
+
+        @Override
+        protected boolean isReplacingPartitions() {
+          return replacePartitions;
+        }
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
+    return isListGuardPath(outputPath)
+        ? replacedPaths.add(path)
+        : super.deleteWithJob(fileSystem, path, recursive);
+  }
+
+  @Override
+  public String newTaskTempFileAbsPath(
+      TaskAttemptContext context, String directory, FileNameSpec fileName) {
+    if (isListGuardPath(outputPath)) {
+      throw new UnsupportedOperationException(
+          "Cannot commit the custom partition location %s atomically; unset %s"
+              .formatted(directory, "spark.sql.sources.commitProtocolClass"));
+    }
+    return super.newTaskTempFileAbsPath(context, directory, fileName);
+  }
+}
