@@ -21,6 +21,7 @@ import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -96,6 +97,49 @@ class ListingServiceTest {
       writeFiles(end, end + 100, "staged");
     }
     assertThat(decodeEntries(reply.join()).size()).isBetween(5000, end).matches(n -> n % 100 == 0);
+  }
+
+  @Test
+  void neverListsLaterContentsUnderOldPath() {
+    fixture.cluster.setMessageFaultRate(0.01);
+    List<ListingEntry> underOldPath = new ArrayList<>();
+    List<ListingEntry> underNewPath = new ArrayList<>();
+    for (int round = 0; round < 200; round++) {
+      for (int delayMillis = 0; delayMillis < 60; delayMillis += 2) {
+        scheduleListing("/d", delayMillis, underOldPath);
+        scheduleListing("/e", delayMillis, underNewPath);
+      }
+      fixture.renamePath("/d", "/e");
+      fixture.createFile("/e/late", 1);
+      fixture.world.runFor(Duration.ofMillis(200));
+      fixture.deletePath("/e/late");
+      fixture.renamePath("/e", "/d");
+    }
+    assertThat(underNewPath).isNotEmpty();
+    assertThat(underOldPath).isEmpty();
+  }
+
+  private void scheduleListing(String path, int delayMillis, List<ListingEntry> entries) {
+    Futures.addCallback(
+        fixture
+            .world
+            .sleep(Duration.ofMillis(delayMillis))
+            .thenCompose(unused -> getService(0).list(request.setPath(path).build())),
+        reply -> entries.addAll(decodeEntries(reply)),
+        failure -> {});
+  }
+
+  @Test
+  void sortsDirectoriesAcrossScanBatches() {
+    Entry directory = fixture.lookUp(NamespacePath.parse("/d"));
+    commitWrites(
+        transaction -> {
+          for (int i = 0; i < 5000; i++) {
+            String name = formatName(i / 50) + "-".repeat(i % 50);
+            transaction.putEntry(new SlotKey(directoryId, name), directory);
+          }
+        });
+    assertThat(decodeEntries(listOnNode(0))).map(ListingEntry::toKey).hasSize(5000).isSorted();
   }
 
   @Test
