@@ -8,20 +8,18 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
-import io.listguard.server.namespace.NamespaceChange;
-import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.NamespaceService;
-import io.listguard.server.namespace.Position;
+import io.listguard.server.reconciler.Reconciler;
+import io.listguard.server.reconciler.ReconcilerConfig;
+import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.EnvelopeHandler;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.transaction.PeerTransport;
-import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.TransactionConfig;
 import io.listguard.server.transaction.TransactionService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,6 +41,7 @@ public final class IndexServices implements AutoCloseable {
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
+  private final Reconciler reconciler;
 
   /**
    * Creates the services.
@@ -62,22 +61,15 @@ public final class IndexServices implements AutoCloseable {
       registerPartitionMetrics(metrics, partition);
     }
     ObjectStore retryingStore = new RetryingObjectStore(store, scheduler, STORE_RETRY_TIMEOUT);
-    var listener =
-        new NamespaceListener() {
-          @Override
-          public CompletableFuture<Void> checkUpload(
-              Transaction transaction,
-              Position position,
-              FileEntry file,
-              String principal,
-              long timestamp) {
-            return CompletableFuture.completedFuture(null);
-          }
-
-          @Override
-          public void recordChange(Transaction transaction, NamespaceChange change) {}
-        };
+    ReconcilerConfig reconcilerConfig =
+        ReconcilerConfig.from(
+            settings,
+            incarnation,
+            settings.get(NodeSettings.LAG_BOUND),
+            settings.get(NodeSettings.LONGEST_REQUEST));
+    var listener = new ReconcilerListener(scheduler, transactions.getIndex(), reconcilerConfig);
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
+    reconciler = new Reconciler(listener);
     listings =
         new ListingService(
             scheduler, namespace, ListingConfig.from(settings, createTransactionConfig(settings)));
@@ -154,6 +146,10 @@ public final class IndexServices implements AutoCloseable {
                       new RpcMessage<>(
                           Response.newBuilder().setList(reply.message()).build(),
                           reply.attachments()));
+      case OVERLAY ->
+          toReply(
+              reconciler.handleRequest(request.getOverlay(), principal.getTokenId()),
+              Response.Builder::setOverlay);
       default ->
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());

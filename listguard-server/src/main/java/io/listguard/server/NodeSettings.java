@@ -9,6 +9,7 @@ import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcLimits;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.listing.ListingConfig;
+import io.listguard.server.reconciler.ReconcilerConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -139,6 +140,7 @@ public final class NodeSettings {
           .add(LAG_BOUND, LONGEST_REQUEST)
           .add(HISTORY_RETENTION, SPLIT_THRESHOLD, SPLIT_FAN_OUT)
           .addAll(ListingConfig.SETTINGS)
+          .addAll(ReconcilerConfig.SETTINGS)
           .add(MAX_CONNECTIONS, MAX_REQUEST_SIZE)
           .add(MAX_IN_FLIGHT_HEAP_PERCENT, MAX_CALLS_PER_CONNECTION)
           .add(AUDIT_LOG_SIZE)

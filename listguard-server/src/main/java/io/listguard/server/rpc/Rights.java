@@ -21,7 +21,8 @@ public final class Rights {
   public static void checkRequest(Principal principal, Request request) {
     Right required = getRequiredRight(request);
     for (Grant grant : principal.getGrantsList()) {
-      if (includesRight(grant, required) && grant.getPath().equals("/")) {
+      if (includesRight(grant, required)
+          && (grant.getPath().equals("/") || request.getOverlay().hasUploadLease())) {
         return;
       }
     }
@@ -61,7 +62,13 @@ public final class Rights {
       case LOOKUP, LIST -> Right.RIGHT_READ;
       case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
       case ADMIN -> isStatusRequest(request) ? Right.RIGHT_READ : Right.RIGHT_ADMIN;
-      case OVERLAY, BODY_NOT_SET -> Right.RIGHT_ADMIN;
+      case OVERLAY ->
+          switch (request.getOverlay().getBodyCase()) {
+            case GET_BACKLOG, EXPLAIN -> Right.RIGHT_READ;
+            case UPLOAD_LEASE -> Right.RIGHT_WRITE;
+            default -> Right.RIGHT_ADMIN;
+          };
+      case BODY_NOT_SET -> Right.RIGHT_ADMIN;
     };
   }
 
@@ -76,7 +83,15 @@ public final class Rights {
       case RESOLVE -> Stream.of(request.getResolve().getPath());
       case LIST -> Stream.of(request.getList().getPath());
       case MUTATION -> getTargets(request.getMutation()).map(Target::getPath);
-      case OVERLAY, ADMIN, BODY_NOT_SET -> Stream.of("/");
+      case OVERLAY ->
+          Stream.of(
+              switch (request.getOverlay().getBodyCase()) {
+                case GET_BACKLOG -> request.getOverlay().getGetBacklog();
+                case EXPLAIN -> request.getOverlay().getExplain();
+                case START_IMPORT -> request.getOverlay().getStartImport();
+                default -> "/";
+              });
+      case ADMIN, BODY_NOT_SET -> Stream.of("/");
     };
   }
 

@@ -34,7 +34,30 @@ public enum Table {
   /** Directory id to ParentLink, in the id's link partition. */
   PARENT_LINK(25),
   /** Partition 0: one TokenList. */
-  TOKENS(26);
+  TOKENS(26),
+
+  /** (parent prefix, name) of each object that belongs to an entry, marker, release or claim. */
+  OWNED_OBJECT(32),
+  /** Object key to Claim. */
+  CLAIM(33),
+  /** Object key to ReleasedObject. */
+  RELEASED_OBJECT(34),
+  /** (driving partition, directory id, name) to SlotTask. */
+  SLOT_TASK(35),
+  /** Directory id to DirectoryTask. */
+  MOVED_DIRECTORY(36),
+  /** Directory id to DirectoryTask. */
+  DELETED_DIRECTORY(37),
+  /** Partition 0: (displaced backing prefix, number) to ImportTask. */
+  HOLD(38),
+  /** Partition 0: (prefix, directory id) to ImportTask. */
+  IMPORT(39),
+  /** (directory id, object key) to Marker. */
+  MARKER(40),
+  /** Lease id to Lease. */
+  UPLOAD_LEASE(41),
+  /** Partition 0: the incarnation that was verified to be the bucket's only owner. */
+  BUCKET_OWNER(42);
 
   private final byte tag;
 

@@ -1,0 +1,176 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ascii;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.UploadLease;
+import io.listguard.server.reconciler.proto.Lease;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Issues upload leases and checks the staging keys that clients commit.
+ *
+ * <p>Invariant: no staging key is committed after its lease row is deleted. A lease id is a
+ * directory id that no directory has, so the revocation is announced as a move and the commit's
+ * path check covers it, with no read on the path of a create.
+ */
+final class LeaseService {
+  private static final int MAX_CACHED_LEASES = 100_000;
+  private static final int RECENT_KEY_COUNT = 1 << 16;
+
+  private record CachedLease(String principal, long readTimestamp) {}
+
+  private final Scheduler scheduler;
+  private final Index index;
+  private final Duration duration;
+  private final StagingKeys stagingKeys;
+  private final Cache<Long, CachedLease> cache =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_LEASES).executor(Runnable::run).build();
+
+  /** Hashes of recently checked keys. Only a key that is checked again is worth a read. */
+  private final AtomicLongArray recentKeyHashes = new AtomicLongArray(RECENT_KEY_COUNT);
+
+  LeaseService(Scheduler scheduler, Index index, ReconcilerConfig config) {
+    this.scheduler = scheduler;
+    this.index = index;
+    this.duration = config.leaseDuration();
+    this.stagingKeys = new StagingKeys(config.incarnation());
+  }
+
+  /** Renews the lease {@code leaseId}, or issues one if that is 0. */
+  CompletableFuture<UploadLease> grantLease(long leaseId, String principal) {
+    Transaction transaction = index.beginTransaction();
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp -> {
+              CompletableFuture<Long> grantedId =
+                  leaseId == 0
+                      ? index.allocateNumbers(1).thenApply(this::createLeaseId)
+                      : requireLease(transaction, leaseId, principal, timestamp)
+                          .thenApply(unused -> leaseId);
+              return grantedId.thenCompose(id -> writeLease(transaction, id, principal, timestamp));
+            });
+  }
+
+  private long createLeaseId(long number) {
+    int partition = scheduler.getRandom().nextInt(index.getPartitionCount());
+    return DirectoryIds.create(number, /* backed= */ false, partition);
+  }
+
+  private CompletableFuture<UploadLease> writeLease(
+      Transaction transaction, long leaseId, String principal, long timestamp) {
+    var lease =
+        Lease.newBuilder()
+            .setPrincipal(principal)
+            .setExpiryTimestamp(timestamp + duration.toNanos());
+    Schema.locateById(Table.UPLOAD_LEASE, leaseId).put(transaction, lease.build());
+    var reply =
+        UploadLease.newBuilder()
+            .setLeaseId(leaseId)
+            .setKeyPrefix(stagingKeys.getLeasePrefix(leaseId))
+            .setDurationMillis(duration.toMillis());
+    return transaction.commit().thenApply(unused -> reply.build());
+  }
+
+  /** See {@link NamespaceListener#checkUpload}. It also records that the object is owned. */
+  CompletableFuture<Void> checkUpload(
+      Transaction transaction, SlotKey slot, String objectKey, String principal, long timestamp) {
+    if (objectKey.isEmpty()) {
+      return completedFuture(null);
+    }
+    long leaseId =
+        stagingKeys
+            .parseLeaseId(objectKey)
+            .orElseThrow(() -> createKeyError(objectKey, "is not a staging key of this cluster"));
+    var owned = new RowAddress(transaction.getPartition(slot), Schema.getOwnedKey(objectKey));
+    owned.requireAbsent(transaction);
+    owned.putEmpty(transaction);
+    CompletableFuture<Void> checked = requireLease(transaction, leaseId, principal, timestamp);
+    int hash = objectKey.hashCode();
+    if (recentKeyHashes.getAndSet(Math.floorMod(hash, RECENT_KEY_COUNT), hash) != hash) {
+      return checked;
+    }
+    return checked
+        .thenCompose(unused -> index.getRow(owned.partition(), owned.key(), timestamp))
+        .thenAccept(
+            row -> {
+              if (row.isPresent()) {
+                throw createKeyError(objectKey, "has already been committed");
+              }
+            });
+  }
+
+  private static RequestException createKeyError(String objectKey, String reason) {
+    return new RequestException(
+        ErrorCode.PERMISSION_DENIED,
+        "object_key '" + Ascii.truncate(objectKey, 200, "...") + "' " + reason);
+  }
+
+  private CompletableFuture<Void> requireLease(
+      Transaction transaction, long leaseId, String principal, long timestamp) {
+    transaction.requireUnmoved(List.of(leaseId), timestamp);
+    return findLease(leaseId, timestamp)
+        .thenAccept(
+            lease -> {
+              if (lease.isEmpty()) {
+                throw new RequestException(
+                    ErrorCode.LEASE_EXPIRED,
+                    "Upload lease " + leaseId + " has expired; write the file again");
+              }
+              if (!lease.get().principal().equals(principal)) {
+                throw new RequestException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "Upload lease " + leaseId + " belongs to another token");
+              }
+            });
+  }
+
+  /** Returns whether the lease, which was issued before {@code timestamp}, is revoked for good. */
+  CompletableFuture<Boolean> isRevoked(long leaseId, long timestamp) {
+    return findLease(leaseId, timestamp).thenApply(Optional::isEmpty);
+  }
+
+  private CompletableFuture<Optional<CachedLease>> findLease(long leaseId, long timestamp) {
+    CachedLease cached = cache.getIfPresent(leaseId);
+    if (cached != null && index.isUnmoved(leaseId, cached.readTimestamp())) {
+      return completedFuture(Optional.of(cached));
+    }
+    RowAddress address = Schema.locateById(Table.UPLOAD_LEASE, leaseId);
+    if (address.partition() >= index.getPartitionCount()) {
+      return completedFuture(Optional.empty());
+    }
+    return index
+        .getRow(address.partition(), address.key(), timestamp)
+        .thenApply(
+            row -> {
+              Optional<CachedLease> lease =
+                  row.map(
+                      value ->
+                          new CachedLease(
+                              Rows.parse(Lease.parser(), value).getPrincipal(), timestamp));
+              lease.ifPresent(found -> cache.put(leaseId, found));
+              return lease;
+            });
+  }
+
+  static void revokeLease(Transaction transaction, StoredRow lease) {
+    lease.delete(transaction);
+    transaction.recordMove(Schema.getId(lease));
+  }
+}

@@ -1,0 +1,121 @@
+package io.listguard.server.reconciler;
+
+import com.google.common.collect.Comparators;
+import io.listguard.common.Setting;
+import io.listguard.common.Settings;
+import io.listguard.objectstore.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** Parameters of the reconciler. The settings below describe them. */
+public record ReconcilerConfig(
+    long incarnation,
+    Duration lagBound,
+    Duration longestRequest,
+    Duration clockMargin,
+    Duration copyDelay,
+    Duration temporaryCopyDelay,
+    Duration deleteGrace,
+    Duration leaseDuration,
+    int maxStoreRequests,
+    long maxSingleCopyBytes) {
+  private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
+  private static final Duration MIN_REQUEST_WINDOW = Duration.ofSeconds(3);
+  private static final Duration MIN_SCAN_INTERVAL = Duration.ofMillis(250);
+
+  private static final Setting<Integer> COPY_DELAY =
+      Setting.ofInt(
+          "reconciler.copy-delay-percent",
+          100,
+          0,
+          10_000_000,
+          "The delay before a file is copied to its natural key, in percent of the lag bound.");
+  private static final Setting<Integer> TEMPORARY_COPY_DELAY =
+      Setting.ofInt(
+          "reconciler.temporary-copy-delay-percent",
+          1000,
+          0,
+          10_000_000,
+          "The copy delay under a name such as `_temporary`, in percent of the lag bound.");
+  private static final Setting<Integer> DELETE_GRACE =
+      Setting.ofInt(
+          "reconciler.delete-grace-percent",
+          100,
+          100,
+          10_000_000,
+          "How long open readers can still read a released object, in percent of the lag bound.");
+  private static final Setting<Integer> LEASE_DURATION =
+      Setting.ofInt(
+          "reconciler.upload-lease-percent",
+          400,
+          200,
+          10_000_000,
+          "The duration of an upload lease, in percent of the lag bound. It is at least 15 s.");
+  private static final Setting<Duration> CLOCK_MARGIN =
+      Setting.ofDuration(
+          "reconciler.clock-margin",
+          "1s",
+          "The largest difference between the clocks of the store's servers.");
+  private static final Setting<Integer> MAX_STORE_REQUESTS =
+      Setting.ofInt(
+          "reconciler.max-store-requests",
+          256,
+          1,
+          65_536,
+          "The number of store writes, and of store reads, that one node's reconciler has in flight.");
+  private static final Setting<Long> MAX_SINGLE_COPY_SIZE =
+      Setting.ofSize(
+          "reconciler.max-single-copy-size",
+          "1GiB",
+          "A larger file is copied in parts of this size. Limited to the range 5 MiB to 5 GiB.");
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          COPY_DELAY,
+          TEMPORARY_COPY_DELAY,
+          DELETE_GRACE,
+          LEASE_DURATION,
+          CLOCK_MARGIN,
+          MAX_STORE_REQUESTS,
+          MAX_SINGLE_COPY_SIZE);
+
+  public static ReconcilerConfig from(
+      Settings settings, long incarnation, Duration lagBound, Duration longestRequest) {
+    Function<Setting<Integer>, Duration> scale =
+        percent -> lagBound.multipliedBy(settings.get(percent)).dividedBy(100);
+    return new ReconcilerConfig(
+        incarnation,
+        lagBound,
+        longestRequest,
+        settings.get(CLOCK_MARGIN),
+        scale.apply(COPY_DELAY),
+        scale.apply(TEMPORARY_COPY_DELAY),
+        scale.apply(DELETE_GRACE),
+        Comparators.max(MIN_LEASE_DURATION, scale.apply(LEASE_DURATION)),
+        settings.get(MAX_STORE_REQUESTS),
+        Math.max(
+            ObjectStore.MIN_PART_BYTES,
+            Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))));
+  }
+
+  /** Returns the time from a claim to its deadline, for a first attempt on a small object. */
+  Duration getRequestWindow() {
+    return Comparators.max(MIN_REQUEST_WINDOW, lagBound.dividedBy(6));
+  }
+
+  /** Returns the time from a deadline until the store shows every effect of the claim. */
+  Duration getSettleTime() {
+    return longestRequest.plus(lagBound).plus(clockMargin);
+  }
+
+  /** Returns the usual time from the release of a natural key to the end of its delete claim. */
+  Duration getDeleteTime() {
+    return deleteGrace.plus(getRequestWindow()).plus(getSettleTime());
+  }
+
+  /** Returns the interval between scans of the tables that have a row per file. */
+  Duration getScanInterval() {
+    return Comparators.max(MIN_SCAN_INTERVAL, lagBound.dividedBy(8));
+  }
+}

@@ -1,0 +1,104 @@
+package io.listguard.server.reconciler;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The keys and partitions of the reconciler's rows, which are part of the disk format. The rows of
+ * sibling objects are adjacent, so that one LIST page checks a page of rows.
+ */
+record Schema(int partitionCount) {
+  /** Has every hold and import, and the bucket ownership row. */
+  static final int GLOBAL_PARTITION = 0;
+
+  /** In a task or claim, the name that stands for the markers of the directory. */
+  static final String MARKER_NAME = "";
+
+  /** No name contains it, and it sorts before every character. */
+  private static final String SEPARATOR = "\0";
+
+  static String getParentPrefix(String objectKey) {
+    return objectKey.substring(0, objectKey.lastIndexOf('/') + 1);
+  }
+
+  List<Integer> getPartitions() {
+    return IntStream.range(0, partitionCount).boxed().toList();
+  }
+
+  /** Returns the partition of the claim on {@code objectKey}. */
+  int getPartition(String objectKey) {
+    int hash =
+        Hashing.murmur3_32_fixed()
+            .hashString(getParentPrefix(objectKey), StandardCharsets.UTF_8)
+            .asInt();
+    return Math.floorMod(hash, partitionCount);
+  }
+
+  /** The separator keeps the files of a directory apart from those of its subdirectories. */
+  static ByteString getOwnedKey(String objectKey) {
+    String prefix = getParentPrefix(objectKey);
+    return Table.OWNED_OBJECT
+        .newKey()
+        .add(prefix + SEPARATOR + objectKey.substring(prefix.length()))
+        .build();
+  }
+
+  /** Not for a client's staging key, whose row is in the partition that committed the file. */
+  RowAddress locateOwned(String objectKey) {
+    return new RowAddress(getPartition(objectKey), getOwnedKey(objectKey));
+  }
+
+  RowAddress locateClaim(String objectKey) {
+    return new RowAddress(getPartition(objectKey), Table.CLAIM.newKey().add(objectKey).build());
+  }
+
+  /** Returns the object key of a claim or of a released object. */
+  static String getObjectKey(StoredRow row) {
+    return Rows.getText(row.address().key(), 0);
+  }
+
+  /**
+   * A task is stored with its slot. Its key starts with the partition of the directory's first
+   * shard, whose leader runs the tasks of all shards together.
+   */
+  static RowAddress locateSlotTask(Transaction transaction, SlotKey slot) {
+    int driver = transaction.getLayout(slot.directoryId()).getShardPartition(0);
+    return new RowAddress(
+        transaction.getPartition(slot),
+        Table.SLOT_TASK.newKey().add(driver).add(slot.directoryId()).add(slot.name()).build());
+  }
+
+  static SlotKey getSlotKey(StoredRow slotTask) {
+    ByteString key = slotTask.address().key();
+    return new SlotKey(Rows.getNumber(key, 1), Rows.getText(key, 2));
+  }
+
+  /** Locates a row of a table that is keyed by a directory id or a lease id. */
+  static RowAddress locateById(Table table, long id) {
+    return new RowAddress(DirectoryIds.getLinkPartition(id), table.newKey().add(id).build());
+  }
+
+  static long getId(StoredRow row) {
+    return Rows.getNumber(row.address().key(), 0);
+  }
+
+  static RowAddress locateMarker(long directoryId, String objectKey) {
+    return new RowAddress(
+        DirectoryIds.getLinkPartition(directoryId),
+        Table.MARKER.newKey().add(directoryId).add(objectKey).build());
+  }
+
+  /** Starts the keys of the holds, or of the imports, of exactly {@code prefix}. */
+  static KeyBuilder newImportKey(Table table, String prefix) {
+    return table.newKey().add(prefix + SEPARATOR);
+  }
+}

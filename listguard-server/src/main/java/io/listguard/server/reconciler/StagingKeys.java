@@ -1,0 +1,57 @@
+package io.listguard.server.reconciler;
+
+import com.google.common.hash.Hashing;
+import io.listguard.protocol.NamespacePath;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The format of one cluster's staging keys: {@code .listguard/staging/HASH-CLUSTER-LEASE-RANDOM},
+ * all in hexadecimal. The hash spreads leases over the store's key ranges.
+ */
+record StagingKeys(long incarnation) {
+  static final String PREFIX = NamespacePath.RESERVED_NAME + "/staging/";
+
+  /** The lease id in the keys that the reconciler writes. No lease has it. */
+  private static final long NO_LEASE = 0;
+
+  private static final Pattern FORMAT = Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)[0-9a-f]{16}");
+
+  static boolean isStagingKey(String key) {
+    return key.startsWith(PREFIX);
+  }
+
+  static boolean isNaturalKey(String key) {
+    return !key.isEmpty() && !isStagingKey(key);
+  }
+
+  String getLeasePrefix(long leaseId) {
+    short hash = (short) Hashing.murmur3_32_fixed().hashLong(leaseId).asInt();
+    return PREFIX
+        + HexFormat.of().toHexDigits(hash)
+        + "-"
+        + Long.toHexString(incarnation)
+        + "-"
+        + Long.toHexString(leaseId)
+        + "-";
+  }
+
+  String createUnleasedKey(RandomGenerator random) {
+    return getLeasePrefix(NO_LEASE) + HexFormat.of().toHexDigits(random.nextLong());
+  }
+
+  /** Returns the lease id in {@code key}, or nothing if it is no staging key of this cluster. */
+  OptionalLong parseLeaseId(String key) {
+    Matcher matcher = FORMAT.matcher(key);
+    if (!matcher.matches()) {
+      return OptionalLong.empty();
+    }
+    long leaseId = Long.parseLong(matcher.group(2), 16);
+    return matcher.group(1).equals(getLeasePrefix(leaseId))
+        ? OptionalLong.of(leaseId)
+        : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,32 @@
+package io.listguard.server.reconciler;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.Transaction;
+
+/** A row as it was read. Its writes are conditional on the row being unchanged. */
+record StoredRow(RowAddress address, ByteString value) {
+  <T> T parse(Parser<T> parser) {
+    return Rows.parse(parser, value);
+  }
+
+  void requireUnchanged(Transaction transaction) {
+    transaction.requireRow(address.partition(), address.key(), value);
+  }
+
+  void delete(Transaction transaction) {
+    requireUnchanged(transaction);
+    address.delete(transaction);
+  }
+
+  /** Returns the row as it will be if {@code transaction} commits. */
+  @CanIgnoreReturnValue
+  StoredRow replace(Transaction transaction, MessageLite newValue) {
+    requireUnchanged(transaction);
+    address.put(transaction, newValue);
+    return new StoredRow(address, newValue.toByteString());
+  }
+}
