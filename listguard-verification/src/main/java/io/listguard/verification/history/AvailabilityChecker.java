@@ -8,8 +8,12 @@ import java.util.Optional;
 public final class AvailabilityChecker {
   /** An interval throughout which no majority of the index nodes could communicate. */
   public record Outage(long startNanos, long endNanos) {
-    public boolean containsOperation(Operation operation) {
-      return startNanos < operation.startNanos() && operation.endNanos() < endNanos;
+    public boolean containsTime(long nanos) {
+      return startNanos < nanos && nanos < endNanos;
+    }
+
+    boolean containsOperation(Operation operation) {
+      return containsTime(operation.startNanos()) && containsTime(operation.endNanos());
     }
   }
 
