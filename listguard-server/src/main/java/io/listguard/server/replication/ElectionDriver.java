@@ -36,7 +36,7 @@ final class ElectionDriver {
   private int leaderlessTermCount;
 
   private int ticksWithoutQuorum;
-  private long lastBalanceNanos;
+  private volatile long lastBalanceNanos;
   private int transferCount;
 
   ElectionDriver(Replica replica, RaftNode node, HostContext host) {
@@ -70,6 +70,7 @@ final class ElectionDriver {
 
   synchronized void recordLeader() {
     leaderlessTermCount = 0;
+    lastBalanceNanos = System.nanoTime();
   }
 
   /** Each consecutive election gets twice as long, so that one finishes even on a slow disk. */
@@ -77,6 +78,13 @@ final class ElectionDriver {
     return leaderlessTermCount > 0
         && System.nanoTime() - termStartNanos
             < timeoutNanos << Math.min(leaderlessTermCount - 1, MAX_BACKOFF_SHIFT);
+  }
+
+  /** Returns whether {@link #runTick} has nothing to do. Does not block. */
+  boolean isIdle() {
+    return replica.getLeadership() == null
+        ? replica.findLeader().isPresent()
+        : ticksWithoutQuorum == 0 && isQuorumReachable() && replica.getMemberIds().get(0) == nodeId;
   }
 
   /** Blocks on the network and the disk. One thread calls it at a time. */
@@ -88,7 +96,6 @@ final class ElectionDriver {
       return;
     }
     ticksWithoutQuorum = 0;
-    lastBalanceNanos = System.nanoTime();
     ReplicaState ownState = replica.getState();
     if (ownState.getMayCampaign() && !ownState.getHasLeader()) {
       campaignIfSelected(ownState);
@@ -97,7 +104,10 @@ final class ElectionDriver {
 
   private void campaignIfSelected(ReplicaState ownState) {
     Map<Integer, ReplicaState> voters = queryStates(replica.getOtherMemberIds());
-    if (voters.values().stream().anyMatch(ReplicaState::getIsLeader)) {
+    // A new group also waits for members that are starting, so its first leader is the preferred.
+    if (voters.values().stream()
+        .anyMatch(
+            state -> state.getIsLeader() || (ownState.getTerm() == 0 && !state.getMayVote()))) {
       return;
     }
     voters.put(nodeId, ownState);
@@ -118,10 +128,14 @@ final class ElectionDriver {
     node.startElection(term);
   }
 
+  private boolean isQuorumReachable() {
+    return replica.getMemberIds().stream().filter(peers::isReachable).count()
+        >= replica.getQuorumSize();
+  }
+
   private void checkQuorum(RaftLeadership leadership) {
-    long reachableCount = replica.getMemberIds().stream().filter(peers::isReachable).count();
     // Counting ticks, not time, excludes pauses of this process.
-    ticksWithoutQuorum = reachableCount < replica.getQuorumSize() ? ticksWithoutQuorum + 1 : 0;
+    ticksWithoutQuorum = isQuorumReachable() ? 0 : ticksWithoutQuorum + 1;
     if (ticksWithoutQuorum * ReplicaHost.TICK_INTERVAL.toNanos() > timeoutNanos) {
       leadership.resign("no quorum is reachable");
     }

@@ -1,6 +1,6 @@
 package io.listguard.server.replication;
 
-import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import com.google.common.util.concurrent.RateLimiter;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.SharedLog;
 import io.listguard.server.storage.StorageEngine;
@@ -21,7 +21,7 @@ record HostContext(
     HighWaterMark mark,
     StorageEngine engine,
     Peers peers,
-    SnapshotThrottle snapshotThrottle,
+    RateLimiter snapshotRateLimiter,
     Executor blockingExecutor,
     Leadership.Listener listener,
     CompletableFuture<Throwable> failure) {}

@@ -35,6 +35,10 @@ final class RaftService {
     RaftRequest request = message.message();
     host.peers().checkRecipient(request);
     RaftResponse.Builder response = RaftResponse.newBuilder();
+    if (host.failure().isDone()) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "The node has failed: " + host.failure().join());
+    }
     if (request.getType() == RaftRequest.Type.PING) {
       return createReply(response.setNodeState(getNodeState()));
     }

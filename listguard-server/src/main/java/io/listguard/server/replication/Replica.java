@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.collect.Comparators;
@@ -13,6 +14,7 @@ import com.google.protobuf.Message;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.ReplicaStatus.Role;
+import io.listguard.server.replication.jraft.RpcFactoryAdapter;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.storage.RowStore;
@@ -24,7 +26,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +36,20 @@ import org.slf4j.LoggerFactory;
  * This node's member of one group. Every Raft message passes through it in both directions, which
  * is where the {@link RestartRule} is enforced.
  */
-final class Replica {
+final class Replica implements RpcFactoryAdapter.Sender {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   /** Bounds the replay time and the heap used by a log of small entries. */
   private static final long MAX_ENTRIES_PER_SNAPSHOT = 100_000;
+
+  /**
+   * Until this long after a follower has read a part of a snapshot, the log may grow by this
+   * factor. Otherwise the follower could need the next snapshot as soon as it has installed this
+   * one.
+   */
+  private static final Duration LOG_HOLD_DURATION = Duration.ofSeconds(20);
+
+  private static final int LOG_HOLD_FACTOR = 8;
 
   private final HostContext host;
   private final int groupId;
@@ -51,11 +62,13 @@ final class Replica {
   private final RaftNode node;
   private final ElectionDriver elections;
   private final Executor appendExecutor;
-  private final AtomicBoolean tickRunning = new AtomicBoolean();
+  private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
   // A follower can acknowledge an entry, and forget it, before this leader has synced it.
   private final AtomicReference<LogId> lastSentEntry = new AtomicReference<>(new LogId());
 
+  private volatile long logHoldEndNanos = System.nanoTime();
+  private volatile boolean tickRunning;
   private volatile boolean running;
   private volatile boolean retiring;
   private volatile boolean stopped;
@@ -99,17 +112,10 @@ final class Replica {
 
   /** Starts the periodic work in the background, unless there is none or it is still running. */
   void scheduleTick() {
-    if (!isSteady() && tickRunning.compareAndSet(false, true)) {
+    if (!tickRunning && !stopped && !(restartRule.checkRecovered() && elections.isIdle())) {
+      tickRunning = true;
       host.blockingExecutor().execute(this::runTick);
     }
-  }
-
-  private boolean isSteady() {
-    return restartRule.checkRecovered()
-        && (getLeadership() == null
-            ? findLeader().isPresent()
-            : memberIds.get(0) == host.config().nodeId()
-                && otherMemberIds.stream().allMatch(host.peers()::isReachable));
   }
 
   private synchronized void runTick() {
@@ -123,7 +129,7 @@ final class Replica {
     } catch (RuntimeException e) {
       host.failure().complete(e);
     } finally {
-      tickRunning.set(false);
+      tickRunning = false;
     }
   }
 
@@ -135,7 +141,7 @@ final class Replica {
       }
     }
     if (!restartRule.needsStates()) {
-      node.start(stateMachine, this::sendRequest, directory.resolve("snapshots"), memberIds);
+      node.start(stateMachine, this, directory.resolve("snapshots"), memberIds);
       running = true;
     }
   }
@@ -164,13 +170,52 @@ final class Replica {
         || (request instanceof RequestVoteRequest vote && !admitVoteRequest(vote))) {
       throw createRefusal();
     }
-    Executor executor =
-        request instanceof AppendEntriesRequest ? appendExecutor : host.blockingExecutor();
+    if (request instanceof GetFileRequest) {
+      return CompletableFuture.supplyAsync(
+          () -> readSnapshotChunk(request), host.blockingExecutor());
+    }
+    if (request instanceof AppendEntriesRequest append) {
+      return handleAppend(append);
+    }
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(node::handleRequest, executor);
+        .thenComposeAsync(node::handleRequest, host.blockingExecutor());
   }
 
-  private CompletableFuture<Message> sendRequest(int nodeId, Message request, Duration timeout) {
+  /** Keeps the order of arrival, and stays on the network thread if SOFAJRaft will not block. */
+  private CompletableFuture<Message> handleAppend(AppendEntriesRequest request) {
+    // A new term needs a sync, and a long backlog of unapplied entries fills a bounded queue.
+    if (queuedAppendCount.get() == 0
+        && request.getTerm() == getTerm()
+        && request.getPrevLogIndex() - rows.getAppliedIndex() < RaftNode.QUEUE_CAPACITY / 2) {
+      return node.handleRequest(request);
+    }
+    queuedAppendCount.incrementAndGet();
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            queued -> {
+              try {
+                return node.handleRequest(queued);
+              } finally {
+                queuedAppendCount.decrementAndGet();
+              }
+            },
+            appendExecutor);
+  }
+
+  private Message readSnapshotChunk(Message request) {
+    logHoldEndNanos = System.nanoTime() + LOG_HOLD_DURATION.toNanos();
+    Message chunk = node.handleRequest(request).join();
+    host.snapshotRateLimiter().acquire(chunk.getSerializedSize());
+    return chunk;
+  }
+
+  @Override
+  public boolean isLogTail(long index) {
+    return index >= host.log().getState(groupId).lastIndex() - 1;
+  }
+
+  @Override
+  public CompletableFuture<Message> sendRequest(int nodeId, Message request, Duration timeout) {
     if (stopped || (request instanceof RequestVoteRequest vote && !admitVoteRequest(vote))) {
       return CompletableFuture.failedFuture(createRefusal());
     }
@@ -288,12 +333,14 @@ final class Replica {
   }
 
   /** A snapshot frees the log only up to the previous one, so one is due every half log. */
-  boolean needsSnapshot(long logBytes) {
+  boolean needsSnapshot(long configuredLogBytes) {
+    int factor = System.nanoTime() - logHoldEndNanos < 0 ? LOG_HOLD_FACTOR : 1;
+    long logBytes = factor * configuredLogBytes;
     GroupState state = host.log().getState(groupId);
     long snapshotIndex = stateMachine.getLastSnapshotId().getIndex();
     return running
         && !stopped
-        && (state.lastIndex() - snapshotIndex > MAX_ENTRIES_PER_SNAPSHOT
+        && (state.lastIndex() - snapshotIndex > factor * MAX_ENTRIES_PER_SNAPSHOT
             || host.log().countBytesSince(groupId, snapshotIndex + 1) > logBytes / 2
             || host.log().countBytesSince(groupId, state.firstIndex()) > logBytes + logBytes / 4);
   }

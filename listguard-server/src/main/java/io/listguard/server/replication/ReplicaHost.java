@@ -2,8 +2,8 @@ package io.listguard.server.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.alipay.sofa.jraft.storage.snapshot.ThroughputSnapshotThrottle;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -121,8 +121,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
         mark,
         engine,
         peers,
-        new ThroughputSnapshotThrottle(
-            settings.get(ReplicationSettings.SNAPSHOT_RATE), /* checkCycleSecs= */ 1),
+        RateLimiter.create(settings.get(ReplicationSettings.SNAPSHOT_RATE).doubleValue()),
         executor,
         listener,
         failure);

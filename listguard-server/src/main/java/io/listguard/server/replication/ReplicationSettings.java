@@ -30,7 +30,7 @@ public final class ReplicationSettings {
           "replication.snapshot-rate",
           BUFFER_SIZE,
           "128MiB",
-          "Snapshot bytes that a node sends or receives per second.");
+          "Snapshot bytes that a node sends per second.");
   public static final Setting<Path> MARK_DIRECTORY =
       Setting.ofPath(
           "replication.mark-directory",

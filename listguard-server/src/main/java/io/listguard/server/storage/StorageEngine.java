@@ -1,5 +1,10 @@
 package io.listguard.server.storage;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,6 +19,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -27,10 +33,13 @@ public final class StorageEngine implements AutoCloseable {
   private static final double CACHE_INDEX_SHARE = 0.5;
 
   /** A scan that skips this many delete markers or old values in a memtable causes its flush. */
-  private static final int FLUSH_TRIGGER_SKIP_COUNT = 5_000;
+  private static final int FLUSH_TRIGGER_SKIP_COUNT = 20_000;
 
-  /** A file is compacted at once if half of any this many consecutive keys are delete markers. */
-  private static final int DELETION_WINDOW_SIZE = 2_000;
+  /**
+   * A file is compacted at once if half of any this many consecutive keys are delete markers. Such
+   * a compaction rewrites a whole level, so a small window keeps a core busy (journal/033-rows.md).
+   */
+  private static final int DELETION_WINDOW_SIZE = 50_000;
 
   private static final int MAX_MEMTABLE_RANGE_DELETIONS = 200;
 
@@ -38,8 +47,20 @@ public final class StorageEngine implements AutoCloseable {
   final Options options;
   final WriteOptions writeOptions;
 
-  public StorageEngine(long blockCacheBytes, long writeBufferBytes) {
+  static {
+    // By default the extracted library is deleted at exit, so each kill -9 would leave a copy.
+    try {
+      Path directory = Files.createTempDirectory("listguard-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new StorageException("Cannot extract the RocksDB library", e);
+    }
     RocksDB.loadLibrary();
+  }
+
+  public StorageEngine(long blockCacheBytes, long writeBufferBytes) {
+
     // Memtables, indexes and filters are charged to the cache, so its capacity bounds them all.
     Cache cache =
         register(
@@ -52,7 +73,7 @@ public final class StorageEngine implements AutoCloseable {
         List.of(
             register(
                 TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                    DELETION_WINDOW_SIZE, DELETION_WINDOW_SIZE / 2, 0.5))));
+                    DELETION_WINDOW_SIZE, DELETION_WINDOW_SIZE / 2, 0))));
     // The Raft log is the write-ahead log.
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
   }
