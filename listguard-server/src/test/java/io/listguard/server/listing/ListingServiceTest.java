@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.SimulatedGroup;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
@@ -101,32 +102,30 @@ class ListingServiceTest {
 
   @Test
   void neverListsLaterContentsUnderOldPath() {
-    fixture.cluster.setMessageFaultRate(0.01);
-    List<ListingEntry> underOldPath = new ArrayList<>();
-    List<ListingEntry> underNewPath = new ArrayList<>();
-    for (int round = 0; round < 200; round++) {
-      for (int delayMillis = 0; delayMillis < 60; delayMillis += 2) {
-        scheduleListing("/d", delayMillis, underOldPath);
-        scheduleListing("/e", delayMillis, underNewPath);
-      }
-      fixture.renamePath("/d", "/e");
-      fixture.createFile("/e/late", 1);
-      fixture.world.runFor(Duration.ofMillis(200));
-      fixture.deletePath("/e/late");
-      fixture.renamePath("/e", "/d");
-    }
-    assertThat(underNewPath).isNotEmpty();
-    assertThat(underOldPath).isEmpty();
+    var groups = fixture.cluster.getGroups();
+    electLeader(groups.subList(0, 1), 0);
+    electLeader(groups.subList(1, groups.size()), 1);
+    assertThat(decodeEntries(listOnNode(0))).isEmpty();
+    // The first request's validation round is lost, and the second request waits for the next one.
+    fixture.cluster.getNode(1).process().pause(Duration.ofSeconds(1));
+    var first = getService(0).list(request.build());
+    fixture.world.runFor(Duration.ofMillis(10));
+    var second = getService(0).list(request.build());
+    fixture.cluster.restartNode(1);
+    electLeader(groups.subList(1, groups.size()), 0);
+
+    fixture.renamePath("/d", "/e");
+    fixture.createFile("/e/late", 1);
+
+    assertThat(second).isNotDone();
+    assertThat(decodeEntries(fixture.world.await(first))).isEmpty();
+    assertThatThrownBy(() -> fixture.world.await(second)).hasMessageContaining("No such file");
   }
 
-  private void scheduleListing(String path, int delayMillis, List<ListingEntry> entries) {
-    Futures.addCallback(
-        fixture
-            .world
-            .sleep(Duration.ofMillis(delayMillis))
-            .thenCompose(unused -> getService(0).list(request.setPath(path).build())),
-        reply -> entries.addAll(decodeEntries(reply)),
-        failure -> {});
+  private void electLeader(List<SimulatedGroup> groups, int nodeId) {
+    var node = fixture.cluster.getNode(nodeId);
+    groups.forEach(group -> group.elect(node.process(), node.transactions()));
+    fixture.world.runFor(Duration.ofMillis(300));
   }
 
   @Test

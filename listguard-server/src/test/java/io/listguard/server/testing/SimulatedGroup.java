@@ -47,7 +47,7 @@ public final class SimulatedGroup {
     }
   }
 
-  void elect(SimulatedProcess process, Leadership.Listener listener) {
+  public void elect(SimulatedProcess process, Leadership.Listener listener) {
 
     depose();
     terms.stream().filter(term -> term.process == process).toList().forEach(Term::stepDown);
