@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryReader {
   private static final int MAX_SLOTS_PER_QUERY = 2048;
   private static final int MAX_LAYOUT_CORRECTIONS = 3;
+
+  /** More slots than this are not sorted on the network thread that delivered the last of them. */
+  private static final int MAX_INLINE_SLOTS = 256;
+
   private static final Comparator<NamedSlot> NAME_ORDER =
       (left, right) -> Rows.compareText(left.getName(), right.getName());
 
@@ -189,9 +193,11 @@ public final class DirectoryReader {
                   return read(directoryId, timestamp, correctionCount + 1, planner);
                 }
               }
-              return CompletableFuture.completedFuture(
-                  combine(
-                      directoryId, timestamp, Lists.transform(responses, PeerResponse::getShard)));
+              List<ShardResult> results = Lists.transform(responses, PeerResponse::getShard);
+              return results.stream().mapToInt(ShardResult::getSlotsCount).sum() <= MAX_INLINE_SLOTS
+                  ? CompletableFuture.completedFuture(combine(directoryId, timestamp, results))
+                  : CompletableFuture.supplyAsync(
+                      () -> combine(directoryId, timestamp, results), partitions.getScheduler());
             });
   }
 

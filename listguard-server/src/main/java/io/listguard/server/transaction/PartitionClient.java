@@ -29,6 +29,10 @@ final class PartitionClient {
     this.timestamps = timestamps;
   }
 
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
   CompletableFuture<PeerResponse> read(
       int partition, long timestamp, PartitionRequest.Builder request) {
     if (timestamp > timestamps.getLatestTimestamp()) {

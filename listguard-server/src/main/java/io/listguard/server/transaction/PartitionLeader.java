@@ -120,14 +120,27 @@ final class PartitionLeader {
       }
       holders = List.of();
     }
-    return readAfter(
-        awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp)),
-        /* expensive= */ query.hasScan() || query.getGet().getNamesCount() > 1,
-        () ->
-            PeerResponse.newBuilder()
-                .setShard(
-                    ShardReader.read(leadership.getRows(), writer::getHorizon, query, timestamp))
-                .build());
+    CompletableFuture<Void> barrier =
+        awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp));
+    if (query.hasScan() || query.hasGet() || !query.hasChangedSince()) {
+      boolean expensive = query.hasScan() || query.getGet().getNamesCount() > 1;
+      return readAfter(barrier, expensive, () -> runShardQuery(query, timestamp));
+    }
+    // The header alone answers for an unchanged shard. Changes can take thousands of row reads.
+    ShardQuery headerQuery = query.toBuilder().clearChangedSince().build();
+    return readAfter(barrier, /* expensive= */ false, () -> runShardQuery(headerQuery, timestamp))
+        .thenCompose(
+            response ->
+                response.getShard().getHeader().getLastChangeTimestamp() <= query.getChangedSince()
+                    ? CompletableFuture.completedFuture(response)
+                    : readAfter(
+                        barrier, /* expensive= */ true, () -> runShardQuery(query, timestamp)));
+  }
+
+  private PeerResponse runShardQuery(ShardQuery query, long timestamp) {
+    return PeerResponse.newBuilder()
+        .setShard(ShardReader.read(leadership.getRows(), writer::getHorizon, query, timestamp))
+        .build();
   }
 
   private CompletableFuture<PeerResponse> readRows(RowQueries queries, long timestamp) {
