@@ -17,5 +17,9 @@
       <groupId>io.listguard</groupId>
       <artifactId>listguard-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -17,5 +17,17 @@
       <groupId>io.listguard</groupId>
       <artifactId>listguard-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-objectstore</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,273 @@
+package io.listguard.objectstore.s3;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keep-alive HTTP/1.1 connections to one endpoint. All pools of a JVM share their daemon threads.
+ *
+ * <p>Invariant: a request is written at most once, and its listener gets exactly one last call.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
+final class HttpConnectionPool implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 2048;
+  private static final int TIMEOUT_SECONDS = 15;
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int THREAD_COUNT =
+      Math.min(8, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+  private static final EventLoopGroup EVENT_LOOPS =
+      new MultiThreadIoEventLoopGroup(
+          THREAD_COUNT,
+          new DefaultThreadFactory("listguard-s3", /* daemon= */ true),
+          NioIoHandler.newFactory());
+
+  /** Receives one response on an event loop. */
+  interface ResponseListener {
+    /** Until the last call, the listener may close {@code socket} or suspend its reading. */
+    void onHeaders(HttpResponse response, Channel socket);
+
+    void onContent(ByteBuf content);
+
+    void onComplete();
+
+    void onFailure(Throwable cause, boolean sent);
+  }
+
+  private record Exchange(FullHttpRequest request, ResponseListener listener, long startNanos) {}
+
+  private final String host;
+  private final int port;
+  private final @Nullable SslContext tls;
+  private final List<Shard> shards = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile boolean closed;
+
+  HttpConnectionPool(URI endpoint) {
+    boolean secure = endpoint.getScheme().equals("https");
+    host = endpoint.getHost();
+    port = endpoint.getPort() >= 0 ? endpoint.getPort() : secure ? 443 : 80;
+    try {
+      tls =
+          secure
+              ? SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build()
+              : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    EVENT_LOOPS.forEach(loop -> shards.add(new Shard((EventLoop) loop)));
+  }
+
+  void sendRequest(FullHttpRequest request, ResponseListener listener) {
+    Shard shard = shards.get(Math.floorMod(requestCount.getAndIncrement(), shards.size()));
+    var exchange = new Exchange(request, listener, System.nanoTime());
+    shard.loop.execute(
+        () -> {
+          shard.waiting.add(exchange);
+          shard.dispatchWaiting();
+        });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    for (Shard shard : shards) {
+      shard.loop.execute(
+          () -> List.copyOf(shard.connections).forEach(open -> open.abort(createClosedError())));
+    }
+  }
+
+  private static IOException createClosedError() {
+    return new IOException("the client is closed");
+  }
+
+  /** The connections of one event loop, used only on that loop. */
+  private final class Shard {
+    final EventLoop loop;
+    final Set<Connection> connections = new HashSet<>();
+    final Deque<Connection> idle = new ArrayDeque<>();
+    final Deque<Exchange> waiting = new ArrayDeque<>();
+
+    Shard(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    void dispatchWaiting() {
+      while (!waiting.isEmpty()) {
+        long waitedNanos = System.nanoTime() - waiting.element().startNanos;
+        if (closed || waitedNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
+          var cause = closed ? createClosedError() : new IOException("all connections are busy");
+          waiting.remove().listener.onFailure(cause, /* sent= */ false);
+        } else if (!idle.isEmpty()) {
+          idle.pop().startExchange(waiting.remove());
+        } else if (connections.size() < MAX_CONNECTIONS / THREAD_COUNT) {
+          new Connection(this).connect(waiting.remove());
+        } else {
+          return;
+        }
+      }
+    }
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private final Shard shard;
+    private @Nullable Channel socket;
+    private @Nullable Exchange exchange;
+    private boolean sent;
+    private boolean keepAlive;
+
+    Connection(Shard shard) {
+      this.shard = shard;
+    }
+
+    void connect(Exchange first) {
+      exchange = first;
+      shard.connections.add(this);
+      ChannelFuture attempt =
+          new Bootstrap()
+              .group(shard.loop)
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(
+                  ChannelOption.RECVBUF_ALLOCATOR,
+                  new AdaptiveRecvByteBufAllocator(4096, 16_384, MAX_READ_BYTES))
+              .handler(createInitializer())
+              .connect(host, port);
+      socket = attempt.channel();
+      attempt.addListener(
+          result -> {
+            if (!result.isSuccess()) {
+              abort(result.cause());
+            } else if (exchange != null) {
+              startExchange(first);
+            }
+          });
+    }
+
+    private ChannelInitializer<Channel> createInitializer() {
+      return new ChannelInitializer<>() {
+        @Override
+        protected void initChannel(Channel channel) {
+          if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
+          }
+          channel
+              .pipeline()
+              .addLast(
+                  new IdleStateHandler(
+                      /* observeOutput= */ true, 0, 0, TIMEOUT_SECONDS, TimeUnit.SECONDS),
+                  new HttpClientCodec(4096, 65_536, MAX_READ_BYTES),
+                  Connection.this);
+        }
+      };
+    }
+
+    void startExchange(Exchange next) {
+      exchange = next;
+      sent = true;
+      Objects.requireNonNull(socket)
+          .writeAndFlush(next.request)
+          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+      Exchange current = exchange;
+      if (current == null || message.decoderResult().isFailure()) {
+        abort(new IOException("the response is malformed", message.decoderResult().cause()));
+        return;
+      }
+      if (message instanceof HttpResponse response) {
+        keepAlive = HttpUtil.isKeepAlive(response);
+        current.listener.onHeaders(response, context.channel());
+      }
+      if (message instanceof HttpContent chunk) {
+        current.listener.onContent(chunk.content());
+      }
+      if (message instanceof LastHttpContent) {
+        exchange = null;
+        if (keepAlive) {
+          context.channel().config().setAutoRead(true);
+          shard.idle.push(this);
+          shard.dispatchWaiting();
+        } else {
+          context.close();
+        }
+        current.listener.onComplete();
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      // The first event ignores a slow write's progress, so a request fails only at the second.
+      if (event instanceof IdleStateEvent idle
+          && (exchange == null || (!idle.isFirst() && context.channel().config().isAutoRead()))) {
+        abort(new IOException("no response for " + 2 * TIMEOUT_SECONDS + " s"));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      abort(new IOException("the connection was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      abort(cause);
+    }
+
+    void abort(Throwable cause) {
+      if (!shard.connections.remove(this)) {
+        return;
+      }
+      shard.idle.remove(this);
+      if (socket != null && socket.isRegistered()) {
+        socket.close();
+      }
+      Exchange failed = exchange;
+      exchange = null;
+      if (failed != null) {
+        failed.listener.onFailure(cause, sent);
+      }
+      shard.loop.execute(shard::dispatchWaiting);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.listguard.objectstore.s3;
+
+import com.google.common.base.Strings;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Buffers a response and turns it into a result or an {@link ObjectStoreException}.
+ *
+ * <p>Invariant: a mutation that was sent has an unknown outcome unless the store refused it.
+ */
+class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  final S3Request request;
+  final CompletableFuture<T> result = new CompletableFuture<>();
+  private final BiFunction<HttpHeaders, byte[], T> parser;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
+  private int status;
+
+  ResponseReader(S3Request request, BiFunction<HttpHeaders, byte[], T> parser) {
+    this.request = request;
+    this.parser = parser;
+  }
+
+  final boolean isSuccess() {
+    return status / 100 == 2;
+  }
+
+  final HttpHeaders getHeaders() {
+    return headers;
+  }
+
+  @Override
+  public void onHeaders(HttpResponse response, Channel socket) {
+    status = response.status().code();
+    headers = response.headers();
+  }
+
+  @Override
+  public void onContent(ByteBuf content) {
+    if (body.size() > MAX_BUFFERED_BYTES) {
+      throw new IllegalArgumentException("the response exceeds " + MAX_BUFFERED_BYTES + " bytes");
+    }
+    body.writeBytes(ByteBufUtil.getBytes(content));
+  }
+
+  @Override
+  public void onComplete() {
+    try {
+      if (isSuccess()) {
+        result.complete(parser.apply(headers, body.toByteArray()));
+      } else {
+        result.completeExceptionally(createRefusal());
+      }
+    } catch (RuntimeException e) {
+      onFailure(e, /* sent= */ true);
+    }
+  }
+
+  @Override
+  public void onFailure(Throwable cause, boolean sent) {
+    Kind kind = sent ? getFaultKind() : Kind.UNAVAILABLE;
+    result.completeExceptionally(
+        new ObjectStoreException(
+            kind, "Store " + request + " failed: " + cause.getMessage(), cause));
+  }
+
+  private Kind getFaultKind() {
+    return request.isMutation() ? Kind.OUTCOME_UNKNOWN : Kind.UNAVAILABLE;
+  }
+
+  private ObjectStoreException createRefusal() {
+    String error = describeBody();
+    Kind kind =
+        switch (status) {
+          case 400 -> error.startsWith("RequestTimeout") ? Kind.UNAVAILABLE : Kind.REJECTED;
+          case 403 -> classifyDenial(error);
+          case 404 -> classifyAbsence(error);
+          case 412 -> Kind.PRECONDITION_FAILED;
+          case 416 -> Kind.INVALID_RANGE;
+          case 429, 503 -> Kind.THROTTLED;
+          default -> status >= 300 && status < 500 ? Kind.REJECTED : getFaultKind();
+        };
+    return new ObjectStoreException(kind, "Store " + request + " failed: " + status + " " + error);
+  }
+
+  private static Kind classifyDenial(String error) {
+    if (error.startsWith("RequestTimeTooSkewed")) {
+      return Kind.UNAVAILABLE; // The next attempt is signed with the store's time.
+    }
+    return error.contains("Request has expired") ? Kind.EXPIRED : Kind.REJECTED;
+  }
+
+  private Kind classifyAbsence(String error) {
+    if (error.startsWith("NoSuchBucket") || request.key.isEmpty()) {
+      return Kind.REJECTED;
+    }
+    return error.startsWith("NoSuchUpload") ? Kind.NO_SUCH_UPLOAD : Kind.NOT_FOUND;
+  }
+
+  private String describeBody() {
+    try {
+      return body.size() == 0 ? "" : describeError(XmlElement.parseDocument(body.toByteArray()));
+    } catch (IllegalArgumentException e) {
+      return "(the body is not XML)";
+    }
+  }
+
+  static String describeError(XmlElement error) {
+    return error.findText("Code") + ": " + Strings.nullToEmpty(error.findText("Message"));
+  }
+}

@@ -1,0 +1,202 @@
+package io.listguard.objectstore.s3;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.io.BaseEncoding;
+import com.google.common.xml.XmlEscapers;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.objectstore.UploadPage;
+import io.listguard.objectstore.UploadedPart;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The headers and XML documents of the S3 protocol, on the client's side. */
+final class S3Format {
+  private static final String METADATA_PREFIX = "x-amz-meta-";
+  private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
+  private static final CharMatcher XML_CHARACTERS =
+      CharMatcher.inRange(' ', '\uFFFD').or(CharMatcher.anyOf("\t\n\r"));
+  private static final Pattern ENCODED_WORD =
+      Pattern.compile("(?i)=\\?UTF-8\\?B\\?((?:[a-z0-9+/]{2}[a-z0-9+/=]{2})*)\\?=");
+
+  private S3Format() {}
+
+  static @Nullable String quoteEtag(@Nullable String etag) {
+    return etag == null ? null : '"' + etag + '"';
+  }
+
+  static String unquoteEtag(String etag) {
+    return CharMatcher.is('"').trimFrom(etag);
+  }
+
+  static Map<String, String> toHeaders(ObjectMetadata metadata) {
+    Map<String, String> headers = new HashMap<>();
+    if (!metadata.contentType().isEmpty()) {
+      headers.put("content-type", encodeHeaderValue(metadata.contentType()));
+    }
+    metadata
+        .userMetadata()
+        .forEach(
+            (name, value) ->
+                headers.put(METADATA_PREFIX + Ascii.toLowerCase(name), encodeHeaderValue(value)));
+    return headers;
+  }
+
+  /** Uses RFC 2047 for a value that a header would not carry unchanged. */
+  private static String encodeHeaderValue(String value) {
+    return PRINTABLE_ASCII.matchesAllOf(value)
+            && value.equals(value.strip())
+            && !value.startsWith("=?")
+        ? value
+        : "=?UTF-8?B?" + BaseEncoding.base64().encode(value.getBytes(UTF_8)) + "?=";
+  }
+
+  private static String decodeHeaderValue(String value) {
+    Matcher word = ENCODED_WORD.matcher(value);
+    return word.matches() ? new String(BaseEncoding.base64().decode(word.group(1)), UTF_8) : value;
+  }
+
+  static ObjectHead parseHead(String key, HttpHeaders headers) {
+    Map<String, String> userMetadata = new HashMap<>();
+    for (Map.Entry<String, String> header : headers) {
+      String name = Ascii.toLowerCase(header.getKey());
+      if (name.startsWith(METADATA_PREFIX)) {
+        userMetadata.put(
+            name.substring(METADATA_PREFIX.length()), decodeHeaderValue(header.getValue()));
+      }
+    }
+    return new ObjectHead(
+        new ObjectSummary(
+            key,
+            Long.parseLong(headers.get("content-length")),
+            unquoteEtag(headers.get("etag")),
+            Instant.ofEpochMilli(headers.getTimeMillis("last-modified"))),
+        new ObjectMetadata(decodeHeaderValue(headers.get("content-type", "")), userMetadata));
+  }
+
+  /** Parses the body of a successful response, which can still be an error. */
+  static XmlElement parseResult(byte[] body) {
+    XmlElement root = XmlElement.parseDocument(body);
+    if (root.name().equals("Error")) {
+      throw new IllegalArgumentException(ResponseReader.describeError(root));
+    }
+    return root;
+  }
+
+  static String parseEtag(XmlElement result) {
+    return unquoteEtag(result.getText("ETag"));
+  }
+
+  static ListPage parseListPage(XmlElement result) {
+    UnaryOperator<String> keyDecoder = getKeyDecoder(result);
+    return new ListPage(
+        result
+            .getChildren("Contents")
+            .map(
+                object ->
+                    new ObjectSummary(
+                        keyDecoder.apply(object.getText("Key")),
+                        Long.parseLong(object.getText("Size")),
+                        parseEtag(object),
+                        Instant.parse(object.getText("LastModified"))
+                            .truncatedTo(ChronoUnit.SECONDS)))
+            .toList(),
+        result
+            .getChildren("CommonPrefixes")
+            .map(group -> keyDecoder.apply(group.getText("Prefix")))
+            .toList(),
+        isLastPage(result) ? null : result.getText("NextContinuationToken"));
+  }
+
+  static UploadPage parseUploadPage(XmlElement result) {
+    UnaryOperator<String> keyDecoder = getKeyDecoder(result);
+    return new UploadPage(
+        result
+            .getChildren("Upload")
+            .map(
+                upload ->
+                    new UploadPage.PendingUpload(
+                        new MultipartUpload(
+                            keyDecoder.apply(upload.getText("Key")), upload.getText("UploadId")),
+                        Instant.parse(upload.getText("Initiated"))))
+            .toList(),
+        isLastPage(result)
+            ? null
+            : new MultipartUpload(
+                keyDecoder.apply(result.getText("NextKeyMarker")),
+                result.getText("NextUploadIdMarker")));
+  }
+
+  private static boolean isLastPage(XmlElement result) {
+    return result.getText("IsTruncated").equals("false");
+  }
+
+  private static UnaryOperator<String> getKeyDecoder(XmlElement result) {
+    return "url".equals(result.findText("EncodingType"))
+        ? key -> URLDecoder.decode(key, UTF_8)
+        : key -> key;
+  }
+
+  static boolean isValidInXml(String key) {
+    return XML_CHARACTERS.matchesAllOf(key);
+  }
+
+  static ByteBuffer formatDeleteRequest(List<String> keys) {
+    return UTF_8.encode(
+        keys.stream()
+            .map(key -> "<Object><Key>" + escapeXml(key) + "</Key></Object>")
+            .collect(joining("", "<Delete><Quiet>true</Quiet>", "</Delete>")));
+  }
+
+  static Map<String, ObjectStoreException> parseDeleteFailures(XmlElement result) {
+    Map<String, ObjectStoreException> failures = new HashMap<>();
+    for (XmlElement error : result.getChildren("Error").toList()) {
+      Kind kind =
+          switch (error.getText("Code")) {
+            case "SlowDown" -> Kind.THROTTLED;
+            case "AccessDenied" -> Kind.REJECTED;
+            default -> Kind.OUTCOME_UNKNOWN;
+          };
+      failures.put(
+          error.getText("Key"),
+          new ObjectStoreException(kind, ResponseReader.describeError(error)));
+    }
+    return failures;
+  }
+
+  static ByteBuffer formatCompletion(List<UploadedPart> parts) {
+    return UTF_8.encode(
+        parts.stream()
+            .map(
+                part ->
+                    "<Part><PartNumber>%s</PartNumber><ETag>\"%s\"</ETag></Part>"
+                        .formatted(part.partNumber(), escapeXml(part.etag())))
+            .collect(joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>")));
+  }
+
+  private static String escapeXml(String text) {
+    // The escaper would replace an invalid character, and so name another key.
+    checkArgument(isValidInXml(text), "XML cannot represent '%s'", text);
+    return XmlEscapers.xmlAttributeEscaper().escape(text);
+  }
+}

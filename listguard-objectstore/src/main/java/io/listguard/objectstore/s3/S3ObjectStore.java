@@ -1,0 +1,299 @@
+package io.listguard.objectstore.s3;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Strings;
+import com.google.common.math.LongMath;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.CopySource;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.listguard.objectstore.UploadPage;
+import io.listguard.objectstore.UploadedPart;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link ObjectStore} over the S3 protocol. */
+public final class S3ObjectStore implements ObjectStore {
+  private final RequestSigner signer;
+  private final HttpConnectionPool connections;
+
+  /** The store's clock minus ours, as of the last refusal. It keeps signatures valid under skew. */
+  private volatile long clockOffsetMillis;
+
+  public S3ObjectStore(S3Config config) {
+    signer = new RequestSigner(config);
+    connections = new HttpConnectionPool(config.endpoint());
+  }
+
+  /** With an empty key, the request would create or delete the bucket. */
+  private static S3Request createRequest(
+      HttpMethod method, String key, @Nullable Instant deadline) {
+    Preconditions.checkArgument(!key.isEmpty(), "key is empty");
+    return new S3Request(method, key, deadline);
+  }
+
+  @Override
+  public CompletableFuture<String> putObject(
+      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline) {
+    return sendContent(
+        createRequest(PUT, key, deadline).addHeaders(S3Format.toHeaders(metadata)), content);
+  }
+
+  private CompletableFuture<String> sendContent(S3Request request, ByteBuffer content) {
+    return sendForHeaders(
+        request.setBody(content), headers -> S3Format.unquoteEtag(headers.get("etag")));
+  }
+
+  @Override
+  public CompletableFuture<Integer> readObject(
+      String key, @Nullable String expectedEtag, long offset, ByteBuffer destination) {
+    if (!destination.hasRemaining()) {
+      return completedFuture(0);
+    }
+    ByteBuffer view = destination.slice();
+    return send(
+        new RangeReader<>(
+            createGet(key, expectedEtag, offset, view.remaining()),
+            offset,
+            content -> view.put(content.nioBuffer()),
+            () -> {
+              destination.position(destination.position() + view.position());
+              return view.position();
+            }));
+  }
+
+  @Override
+  public CompletableFuture<InputStream> openObject(
+      String key, @Nullable String expectedEtag, long offset, long length) {
+    return send(
+        new BodyStream().createReader(createGet(key, expectedEtag, offset, length), offset));
+  }
+
+  private static S3Request createGet(
+      String key, @Nullable String expectedEtag, long offset, long length) {
+    long end = LongMath.saturatedAdd(offset, length);
+    return createRequest(GET, key, null)
+        .addHeader("if-match", S3Format.quoteEtag(expectedEtag))
+        .addHeader("range", "bytes=" + offset + "-" + (end == Long.MAX_VALUE ? "" : end - 1));
+  }
+
+  @Override
+  public CompletableFuture<ObjectHead> headObject(String key) {
+    return sendForHeaders(
+        createRequest(HEAD, key, null), headers -> S3Format.parseHead(key, headers));
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listObjects(ListRequest request) {
+    return sendForXml(
+        createListRequest(request.prefix())
+            .addParameter("list-type", 2)
+            .addParameter("delimiter", Strings.emptyToNull(request.delimiter()))
+            .addParameter("start-after", Strings.emptyToNull(request.startAfter()))
+            .addParameter("continuation-token", request.continuationToken())
+            .addParameter("max-keys", request.maxKeys()),
+        S3Format::parseListPage);
+  }
+
+  private static S3Request createListRequest(String prefix) {
+    return new S3Request(GET, "", null)
+        .addParameter("encoding-type", "url")
+        .addParameter("prefix", prefix);
+  }
+
+  @Override
+  public CompletableFuture<String> copyObject(
+      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline) {
+    return sendCopy(
+        createRequest(PUT, key, deadline)
+            .addHeader("x-amz-metadata-directive", "REPLACE")
+            .addHeaders(S3Format.toHeaders(metadata)),
+        source);
+  }
+
+  private CompletableFuture<String> sendCopy(S3Request request, CopySource source) {
+    return sendForXml(
+        request
+            .addHeader("x-amz-copy-source", signer.encodePath(source.key()))
+            .addHeader("x-amz-copy-source-if-match", S3Format.quoteEtag(source.expectedEtag())),
+        S3Format::parseEtag);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline) {
+    return sendDelete(createRequest(DELETE, key, deadline), Kind.NOT_FOUND);
+  }
+
+  private CompletableFuture<Void> sendDelete(S3Request request, Kind absentKind) {
+    CompletableFuture<Void> result = sendForHeaders(request, headers -> headers).thenRun(() -> {});
+    return result.exceptionallyCompose(
+        failure ->
+            ObjectStoreException.hasKind(failure, absentKind) ? completedFuture(null) : result);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
+      List<String> keys, @Nullable Instant deadline) {
+    if (keys.isEmpty() || !keys.stream().allMatch(S3Format::isValidInXml)) {
+      return deleteSeparately(keys, deadline);
+    }
+    ByteBuffer body = S3Format.formatDeleteRequest(keys);
+    return sendForXml(
+        new S3Request(POST, "", deadline)
+            .addParameter("delete", "")
+            .addHeader("content-md5", RequestSigner.computeContentMd5(body))
+            .setBody(body),
+        result -> sortFailures(keys, S3Format.parseDeleteFailures(result)));
+  }
+
+  private CompletableFuture<Map<String, ObjectStoreException>> deleteSeparately(
+      List<String> keys, @Nullable Instant deadline) {
+    Map<String, ObjectStoreException> failures = new ConcurrentHashMap<>();
+    return Futures.mapAll(
+            keys,
+            key ->
+                Futures.recover(
+                    deleteObject(key, deadline),
+                    ObjectStoreException.class,
+                    failure -> {
+                      failures.put(key, failure);
+                      return completedFuture(null);
+                    }))
+        .thenApply(unused -> sortFailures(keys, failures));
+  }
+
+  private static Map<String, ObjectStoreException> sortFailures(
+      List<String> keys, Map<String, ObjectStoreException> failures) {
+    Map<String, ObjectStoreException> sorted = new LinkedHashMap<>();
+    keys.forEach(key -> sorted.computeIfAbsent(key, failures::get));
+    return sorted;
+  }
+
+  @Override
+  public CompletableFuture<MultipartUpload> createUpload(
+      String key, ObjectMetadata metadata, @Nullable Instant deadline) {
+    return sendForXml(
+        createRequest(POST, key, deadline)
+            .addParameter("uploads", "")
+            .addHeaders(S3Format.toHeaders(metadata)),
+        result -> new MultipartUpload(key, result.getText("UploadId")));
+  }
+
+  private static S3Request createUploadRequest(
+      HttpMethod method, MultipartUpload upload, @Nullable Instant deadline) {
+    return createRequest(method, upload.key(), deadline)
+        .addParameter("uploadId", upload.uploadId());
+  }
+
+  @Override
+  public CompletableFuture<UploadedPart> uploadPart(
+      MultipartUpload upload, int partNumber, ByteBuffer content, @Nullable Instant deadline) {
+    return sendContent(
+            createUploadRequest(PUT, upload, deadline).addParameter("partNumber", partNumber),
+            content)
+        .thenApply(etag -> new UploadedPart(partNumber, etag));
+  }
+
+  @Override
+  public CompletableFuture<UploadedPart> copyPart(
+      MultipartUpload upload,
+      int partNumber,
+      CopySource source,
+      long offset,
+      long length,
+      @Nullable Instant deadline) {
+    S3Request request =
+        createUploadRequest(PUT, upload, deadline)
+            .addParameter("partNumber", partNumber)
+            .addHeader("x-amz-copy-source-range", "bytes=" + offset + "-" + (offset + length - 1));
+    return sendCopy(request, source).thenApply(etag -> new UploadedPart(partNumber, etag));
+  }
+
+  @Override
+  public CompletableFuture<String> completeUpload(
+      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline) {
+    return sendForXml(
+        createUploadRequest(POST, upload, deadline).setBody(S3Format.formatCompletion(parts)),
+        S3Format::parseEtag);
+  }
+
+  @Override
+  public CompletableFuture<Void> abortUpload(MultipartUpload upload, @Nullable Instant deadline) {
+    return sendDelete(createUploadRequest(DELETE, upload, deadline), Kind.NO_SUCH_UPLOAD);
+  }
+
+  @Override
+  public CompletableFuture<UploadPage> listUploads(
+      String prefix, @Nullable MultipartUpload startAfter) {
+    S3Request request = createListRequest(prefix).addParameter("uploads", "");
+    if (startAfter != null) {
+      request
+          .addParameter("key-marker", startAfter.key())
+          .addParameter("upload-id-marker", startAfter.uploadId());
+    }
+    return sendForXml(request, S3Format::parseUploadPage);
+  }
+
+  @Override
+  public CompletableFuture<Instant> readClock() {
+    return sendForHeaders(
+        createListRequest("").addParameter("list-type", 2).addParameter("max-keys", 0),
+        headers -> Instant.ofEpochMilli(headers.getTimeMillis("date")));
+  }
+
+  private <T> CompletableFuture<T> sendForHeaders(
+      S3Request request, Function<HttpHeaders, T> parser) {
+    return send(new ResponseReader<>(request, (headers, body) -> parser.apply(headers)));
+  }
+
+  private <T> CompletableFuture<T> sendForXml(S3Request request, Function<XmlElement, T> parser) {
+    return send(
+        new ResponseReader<>(request, (headers, body) -> parser.apply(S3Format.parseResult(body))));
+  }
+
+  private <T> CompletableFuture<T> send(ResponseReader<T> reader) {
+    try {
+      Instant now = Instant.now().plusMillis(clockOffsetMillis);
+      connections.sendRequest(signer.signRequest(reader.request, now), reader);
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(
+          new ObjectStoreException(
+              Kind.REJECTED, "Cannot encode " + reader.request + ": " + e.getMessage()));
+    }
+    return reader.result.whenComplete(
+        (value, failure) -> {
+          Long storeMillis = failure == null ? null : reader.getHeaders().getTimeMillis("date");
+          if (storeMillis != null) {
+            clockOffsetMillis = storeMillis - System.currentTimeMillis();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+}

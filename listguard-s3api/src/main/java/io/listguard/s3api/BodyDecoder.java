@@ -1,0 +1,159 @@
+package io.listguard.s3api;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Ints;
+import io.listguard.objectstore.s3.SignatureV4;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Removes aws-chunked framing from a body, and verifies its signatures and checksums. */
+final class BodyDecoder {
+  private static final int MAX_LINE_LENGTH = 512;
+  private static final int MAX_TRAILER_COUNT = 8;
+  private static final String EMPTY_HASH = Hashing.sha256().hashBytes(new byte[0]).toString();
+  private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature";
+
+  @SuppressWarnings("deprecation") // S3 prescribes MD5 and SHA-1.
+  private static final Map<String, HashFunction> CHECKSUMS =
+      Map.of(
+          "content-md5", Hashing.md5(),
+          "x-amz-checksum-crc32", Hashing.crc32(),
+          "x-amz-checksum-crc32c", Hashing.crc32c(),
+          "x-amz-checksum-sha1", Hashing.sha1(),
+          "x-amz-checksum-sha256", Hashing.sha256());
+
+  private final HttpHeaders headers;
+  private final Authenticator.Seed seed;
+  private final String payloadHash;
+  private final boolean chunked;
+  private final boolean signed;
+  private final Map<String, Hasher> checksums = new HashMap<>();
+  private final Map<String, String> trailers = new TreeMap<>();
+  private final StringBuilder line = new StringBuilder();
+  private Hasher signedBytes = Hashing.sha256().newHasher();
+  private String previousSignature;
+  private String chunkSignature = "";
+  private long chunkRemaining;
+  private boolean inTrailer;
+
+  BodyDecoder(HttpHeaders headers, Authenticator.Seed seed) {
+    this.headers = headers;
+    this.seed = seed;
+    previousSignature = seed.signature();
+    payloadHash = headers.get("x-amz-content-sha256", SignatureV4.UNSIGNED_PAYLOAD);
+    chunked = payloadHash.startsWith("STREAMING-");
+    signed = !payloadHash.contains(SignatureV4.UNSIGNED_PAYLOAD);
+    chunkRemaining = chunked ? 0 : Long.MAX_VALUE;
+    CHECKSUMS.forEach(
+        (name, function) -> {
+          if (headers.contains(name) || headers.contains("x-amz-trailer", name, true)) {
+            checksums.put(name, function.newHasher());
+          }
+        });
+  }
+
+  /** Appends the payload in {@code input} to {@code output}. It is unverified until the end. */
+  void decode(byte[] input, ByteArrayOutputStream output) {
+    for (int position = 0; position < input.length; ) {
+      if (chunkRemaining == 0) {
+        acceptFraming((char) (input[position++] & 0xff));
+        continue;
+      }
+      int length = (int) Math.min(chunkRemaining, input.length - position);
+      output.write(input, position, length);
+      for (Hasher checksum : checksums.values()) {
+        checksum.putBytes(input, position, length);
+      }
+      if (signed) {
+        signedBytes.putBytes(input, position, length);
+      }
+      position += length;
+      chunkRemaining -= length;
+      if (chunkRemaining == 0) {
+        verifyChunk();
+      }
+    }
+  }
+
+  private void acceptFraming(char character) {
+    if (line.length() > MAX_LINE_LENGTH || trailers.size() > MAX_TRAILER_COUNT) {
+      throw new IllegalArgumentException("The aws-chunked framing is too long");
+    }
+    if (character != '\n') {
+      line.append(character);
+      return;
+    }
+    String[] fields = line.toString().strip().split(inTrailer ? ":" : ";chunk-signature=", 2);
+    line.setLength(0);
+    String value = fields.length > 1 ? fields[1].strip() : "";
+    if (fields[0].isEmpty()) {
+      return;
+    }
+    if (inTrailer) {
+      trailers.put(Ascii.toLowerCase(fields[0]), value);
+      return;
+    }
+    chunkRemaining = Integer.toUnsignedLong(Integer.parseUnsignedInt(fields[0], 16));
+    chunkSignature = value;
+    if (chunkRemaining == 0) {
+      verifyChunk();
+      inTrailer = true;
+    }
+  }
+
+  private void verifyChunk() {
+    if (signed) {
+      verifyChained("-PAYLOAD", EMPTY_HASH + "\n" + signedBytes.hash(), chunkSignature);
+      signedBytes = Hashing.sha256().newHasher();
+    }
+  }
+
+  private void verifyChained(String algorithmSuffix, String content, String signature) {
+    previousSignature =
+        seed.signer()
+            .computeSignature(
+                SignatureV4.ALGORITHM + algorithmSuffix,
+                seed.time(),
+                seed.scope(),
+                previousSignature + "\n" + content);
+    Authenticator.checkSignature(previousSignature, signature);
+  }
+
+  /** Throws unless the whole body arrived intact. */
+  void finish() {
+    if (chunked && !inTrailer) {
+      throw new S3Exception(
+          S3Exception.Code.INCOMPLETE_BODY, "The aws-chunked body has no final chunk");
+    }
+    String trailerSignature = Strings.nullToEmpty(trailers.remove(TRAILER_SIGNATURE));
+    if (signed && !trailers.isEmpty()) {
+      trailers.forEach(
+          (name, value) ->
+              signedBytes.putString(name + ":" + value + "\n", StandardCharsets.UTF_8));
+      verifyChained("-TRAILER", signedBytes.hash().toString(), trailerSignature);
+    } else if (signed && !chunked && !signedBytes.hash().toString().equals(payloadHash)) {
+      throw new S3Exception(
+          S3Exception.Code.BAD_DIGEST, "The body does not match x-amz-content-sha256");
+    }
+    checksums.forEach(
+        (name, hasher) -> {
+          var hash = hasher.hash();
+          byte[] bigEndian =
+              hash.bits() == Integer.SIZE ? Ints.toByteArray(hash.asInt()) : hash.asBytes();
+          if (!BaseEncoding.base64()
+              .encode(bigEndian)
+              .equals(trailers.getOrDefault(name, headers.get(name)))) {
+            throw new S3Exception(S3Exception.Code.BAD_DIGEST, "The body does not match " + name);
+          }
+        });
+  }
+}

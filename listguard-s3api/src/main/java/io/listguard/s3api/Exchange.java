@@ -1,0 +1,116 @@
+package io.listguard.s3api;
+
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.XmlElement;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One authenticated request, from its head through its body to its response. */
+final class Exchange {
+  private static final int WRITE_BYTES = 1 << 20;
+  private static final int MAX_DOCUMENT_BYTES = 8 << 20;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  private final S3Backend backend;
+  private final RequestHead request;
+  private final S3Operation operation;
+  private final BodyDecoder decoder;
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private @Nullable CompletableFuture<S3Backend.ObjectWriter> writer;
+  private long writtenByteCount;
+
+  Exchange(S3Backend backend, RequestHead request, Authenticator.Seed seed) {
+    this.backend = backend;
+    this.request = request;
+    this.operation = request.getOperation();
+    this.decoder = new BodyDecoder(request.headers(), seed);
+  }
+
+  /** Completes when the exchange can take more of the body. */
+  CompletableFuture<Void> acceptBody(byte[] bytes) {
+    decoder.decode(bytes, buffer);
+    boolean streamed = operation == S3Operation.PUT || operation == S3Operation.UPLOAD_PART;
+    long limit = streamed ? ObjectStore.MAX_REQUEST_BYTES : MAX_DOCUMENT_BYTES;
+    if (writtenByteCount + buffer.size() > limit) {
+      throw new S3Exception(
+          S3Exception.Code.ENTITY_TOO_LARGE, "The body is larger than " + limit + " bytes");
+    }
+    return streamed && buffer.size() >= WRITE_BYTES ? flushBuffer() : DONE;
+  }
+
+  private CompletableFuture<S3Backend.ObjectWriter> getWriter() {
+    if (writer == null) {
+      writer = new ObjectRequests(backend).openWriter(request);
+    }
+    return writer;
+  }
+
+  private CompletableFuture<Void> flushBuffer() {
+    ByteBuffer bytes = ByteBuffer.wrap(buffer.toByteArray());
+    buffer.reset();
+    writtenByteCount += bytes.remaining();
+    return getWriter().thenCompose(opened -> opened.write(bytes));
+  }
+
+  /** Verifies the body and runs the request. */
+  CompletableFuture<S3Response> finish() {
+    decoder.finish();
+    return Futures.call(() -> backend.intercept(operation, request.key(), this::execute))
+        .whenComplete(
+            (response, failure) -> {
+              // A request without a response may still be running.
+              if (failure != null
+                  && !(Futures.unwrap(failure) instanceof S3Exception e
+                      && e.getCode() == S3Exception.Code.NO_RESPONSE)) {
+                abort();
+              }
+            });
+  }
+
+  /** Discards a request whose body did not arrive intact. */
+  void abort() {
+    if (writer != null) {
+      Futures.addCallback(writer, S3Backend.ObjectWriter::abort, failure -> {});
+    }
+  }
+
+  private CompletableFuture<S3Response> execute() {
+    var objects = new ObjectRequests(backend);
+    var bucket = new BucketRequests(backend);
+    return switch (operation) {
+      case GET, HEAD -> objects.getObject(request, operation == S3Operation.HEAD);
+      case LIST -> bucket.listObjects(request);
+      case LIST_UPLOADS -> bucket.listUploads(request);
+      case HEAD_BUCKET -> CompletableFuture.completedFuture(new S3Response(200));
+      case PUT, UPLOAD_PART ->
+          flushBuffer()
+              .thenCompose(unused -> getWriter())
+              .thenCompose(S3Backend.ObjectWriter::commit)
+              .thenApply(
+                  etag -> {
+                    var response = new S3Response(200);
+                    response.headers.set("etag", S3Response.quoteEtag(etag));
+                    return response;
+                  });
+      case COPY, COPY_PART -> objects.copyObject(request, operation == S3Operation.COPY_PART);
+      case RENAME -> objects.renameObject(request);
+      case DELETE -> backend.deleteObject(request.key()).thenApply(unused -> new S3Response(204));
+      case DELETE_OBJECTS -> bucket.deleteObjects(parseDocument());
+      case CREATE_UPLOAD -> objects.createUpload(request);
+      case COMPLETE_UPLOAD -> objects.completeUpload(request, parseDocument());
+      case ABORT_UPLOAD ->
+          backend.abortUpload(request.getUpload()).thenApply(unused -> new S3Response(204));
+    };
+  }
+
+  private XmlElement parseDocument() {
+    try {
+      return XmlElement.parseDocument(buffer.toByteArray());
+    } catch (IllegalArgumentException e) {
+      throw new S3Exception(S3Exception.Code.MALFORMED_X_M_L, "The body is not well-formed XML");
+    }
+  }
+}

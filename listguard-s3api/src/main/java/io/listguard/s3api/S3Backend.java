@@ -1,0 +1,80 @@
+package io.listguard.s3api;
+
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.UploadPage;
+import io.listguard.objectstore.UploadedPart;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bucket behind an {@link S3Server}. Methods are called on event loops and must not wait for
+ * the network. They throw or fail with {@link S3Exception}. ETags have no quotes.
+ */
+public interface S3Backend {
+  /** One version of an object. */
+  interface ObjectReader {
+    ObjectHead getHead();
+
+    /** Returns 1 to {@code maxLength} bytes from {@code offset}, which is within the object. */
+    CompletableFuture<ByteBuffer> read(long offset, int maxLength);
+  }
+
+  /** An object or part that has no effect until it is committed. Calls do not overlap. */
+  interface ObjectWriter {
+    /** Appends {@code bytes}, which the writer may keep. */
+    CompletableFuture<Void> write(ByteBuffer bytes);
+
+    /** Returns the ETag. */
+    CompletableFuture<String> commit();
+
+    /** Frees what was written. Has no effect once {@link #commit} has been called. */
+    void abort();
+  }
+
+  /** The If-Match and If-None-Match headers of a write. */
+  record WriteCondition(@Nullable String expectedEtag, boolean expectAbsent) {
+    public static final WriteCondition NONE = new WriteCondition(null, false);
+  }
+
+  /** Returns the clock against which signatures expire. */
+  Instant getTime();
+
+  /** Surrounds each authenticated request, once its body has arrived. */
+  default <T> CompletableFuture<T> intercept(
+      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+    return request.get();
+  }
+
+  /** With {@code headOnly}, the caller does not read. */
+  CompletableFuture<ObjectReader> openReader(String key, boolean headOnly);
+
+  CompletableFuture<ObjectWriter> openWriter(
+      String key, ObjectMetadata metadata, WriteCondition condition);
+
+  CompletableFuture<ListPage> listObjects(ListRequest request);
+
+  /** Succeeds for an absent key. */
+  CompletableFuture<Void> deleteObject(String key);
+
+  CompletableFuture<Void> renameObject(String sourceKey, String key, WriteCondition condition);
+
+  CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata);
+
+  CompletableFuture<ObjectWriter> openPartWriter(MultipartUpload upload, int partNumber);
+
+  /** Returns the ETag. {@code parts} is ascending and not empty. */
+  CompletableFuture<String> completeUpload(
+      MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition);
+
+  CompletableFuture<Void> abortUpload(MultipartUpload upload);
+
+  CompletableFuture<UploadPage> listUploads(String prefix, @Nullable MultipartUpload startAfter);
+}

@@ -1,0 +1,250 @@
+package io.listguard.s3api;
+
+import io.listguard.common.Futures;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Date;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of one connection in order. While the backend is busy, at most one read of
+ * the socket is buffered, so memory does not grow with the size of an object.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class S3Connection extends ChannelInboundHandlerAdapter {
+  private final Channel channel;
+  private final S3Backend backend;
+  private final Authenticator authenticator;
+  private final String bucket;
+  private final Deque<HttpObject> inbound = new ArrayDeque<>();
+  private @Nullable Exchange exchange;
+  private @Nullable Throwable rejection;
+  private boolean headRequest;
+  private boolean keepAlive;
+  private boolean busy;
+
+  S3Connection(Channel channel, S3Backend backend, Authenticator authenticator, String bucket) {
+    this.channel = channel;
+    this.backend = backend;
+    this.authenticator = authenticator;
+    this.bucket = bucket;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    inbound.add((HttpObject) message);
+    processInbound();
+  }
+
+  private void processInbound() {
+    while (!busy && !inbound.isEmpty()) {
+      HttpObject message = inbound.remove();
+      try {
+        if (message.decoderResult().isFailure()) {
+          closeWithError(
+              new IllegalArgumentException(
+                  "Malformed HTTP request: " + message.decoderResult().cause().getMessage()));
+        } else if (message instanceof HttpRequest request) {
+          startExchange(request);
+        } else {
+          acceptContent((HttpContent) message);
+        }
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    channel.config().setAutoRead(inbound.isEmpty());
+  }
+
+  private void startExchange(HttpRequest request) {
+    keepAlive = HttpUtil.isKeepAlive(request);
+    headRequest = request.method().equals(HttpMethod.HEAD);
+    rejection = null;
+    try {
+      RequestHead head = RequestHead.parse(request);
+      Authenticator.Seed seed = authenticator.authenticate(head, backend.getTime());
+      if (!head.bucket().equals(bucket)) {
+        throw new S3Exception(
+            S3Exception.Code.NO_SUCH_BUCKET,
+            "This endpoint serves only the bucket " + bucket + ", in path style");
+      }
+      exchange = new Exchange(backend, head, seed);
+      if (HttpUtil.is100ContinueExpected(request)) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } catch (RuntimeException e) {
+      if (HttpUtil.is100ContinueExpected(request)) {
+        closeWithError(e);
+      } else {
+        reject(e);
+      }
+    }
+  }
+
+  /**
+   * Discards the rest of the body, because most clients read no response before they have sent it.
+   */
+  private void reject(Throwable failure) {
+    rejection = failure;
+    if (exchange != null) {
+      exchange.abort();
+      exchange = null;
+    }
+  }
+
+  private void acceptContent(HttpContent content) {
+    Exchange current = exchange;
+    Runnable next = content instanceof LastHttpContent ? this::finishExchange : () -> {};
+    if (current == null) {
+      next.run();
+      return;
+    }
+    byte[] bytes = ByteBufUtil.getBytes(content.content());
+    await(
+        Futures.call(() -> current.acceptBody(bytes)),
+        unused -> next.run(),
+        failure -> {
+          reject(failure);
+          next.run();
+        });
+  }
+
+  private void finishExchange() {
+    try {
+      if (exchange != null) {
+        CompletableFuture<S3Response> response = exchange.finish();
+        exchange = null;
+        await(response, this::sendResponse, this::sendError);
+      }
+    } catch (RuntimeException e) {
+      reject(e);
+    }
+    if (rejection != null) {
+      sendError(rejection);
+    }
+  }
+
+  /** Holds back inbound messages until {@code future} is done, then continues on the event loop. */
+  private <T> void await(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    if (future.isDone()) {
+      Futures.addCallback(future, onSuccess, onFailure);
+      return;
+    }
+    busy = true;
+    future.whenCompleteAsync(
+        (value, failure) -> {
+          busy = false;
+          Futures.addCallback(future, onSuccess, onFailure);
+          processInbound();
+        },
+        channel.eventLoop());
+  }
+
+  private void closeWithError(Throwable failure) {
+    reject(failure);
+    keepAlive = false;
+    sendError(failure);
+    busy = true;
+  }
+
+  private void sendError(Throwable failure) {
+    S3Exception error = S3Errors.convert(failure);
+    if (error.getCode() == S3Exception.Code.NO_RESPONSE) {
+      channel.close();
+    } else {
+      sendResponse(
+          S3Errors.describe(new XmlBuilder("Error"), error)
+              .toResponse(error.getCode().getHttpStatus()));
+    }
+  }
+
+  private void sendResponse(S3Response response) {
+    response
+        .headers
+        .set("date", DateFormatter.format(Date.from(backend.getTime())))
+        .set("content-length", response.range.length());
+    var head =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status), response.headers);
+    HttpUtil.setKeepAlive(head, keepAlive);
+    channel.write(head);
+    if (response.source != null) {
+      await(
+          response.range.transfer(response.source, this::sendContent),
+          unused -> endResponse(),
+          failure -> channel.close());
+      return;
+    }
+    if (!headRequest) {
+      channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(response.document)));
+    }
+    endResponse();
+  }
+
+  private CompletableFuture<Void> sendContent(ByteBuffer bytes) {
+    var sent = new CompletableFuture<Void>();
+    channel
+        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)))
+        .addListener(
+            write -> {
+              if (write.isSuccess()) {
+                sent.complete(null);
+              } else {
+                sent.completeExceptionally(write.cause());
+              }
+            });
+    return sent;
+  }
+
+  private void endResponse() {
+    ChannelFuture written = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    written.addListener(
+        keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && exchange != null && !busy) {
+      closeWithError(
+          new S3Exception(S3Exception.Code.REQUEST_TIMEOUT, "The body was idle for too long"));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    channel.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    reject(new S3Exception(S3Exception.Code.NO_RESPONSE, "The connection is closed"));
+    inbound.forEach(ReferenceCountUtil::release);
+    inbound.clear();
+  }
+}

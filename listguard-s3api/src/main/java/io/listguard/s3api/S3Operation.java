@@ -1,0 +1,24 @@
+package io.listguard.s3api;
+
+/** The supported request types. */
+public enum S3Operation {
+  GET,
+  HEAD,
+  LIST,
+  LIST_UPLOADS,
+  HEAD_BUCKET,
+  PUT,
+  COPY,
+  RENAME,
+  DELETE,
+  DELETE_OBJECTS,
+  CREATE_UPLOAD,
+  UPLOAD_PART,
+  COPY_PART,
+  COMPLETE_UPLOAD,
+  ABORT_UPLOAD;
+
+  public boolean isMutation() {
+    return compareTo(PUT) >= 0;
+  }
+}

@@ -1,0 +1,64 @@
+package io.listguard.s3api;
+
+import com.google.common.net.HostAndPort;
+import io.listguard.protocol.rpc.EventLoops;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one bucket over the S3 protocol, in path style, to the holders of one key pair. */
+public final class S3Server implements AutoCloseable {
+  private static final int IDLE_BODY_TIMEOUT_SECONDS = 20;
+  private static final HttpDecoderConfig LIMITS =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(16 << 10)
+          .setMaxHeaderSize(16 << 10)
+          .setMaxChunkSize(256 << 10);
+
+  /** The bucket's name and its key pair. */
+  public record Account(String bucket, String accessKey, String secretKey) {
+    @Override
+    public String toString() {
+      return bucket;
+    }
+  }
+
+  private final Channel listener;
+
+  public S3Server(
+      EventLoops eventLoops,
+      HostAndPort address,
+      @Nullable SslContext tls,
+      Account account,
+      S3Backend backend)
+      throws IOException {
+    var authenticator = new Authenticator(account.accessKey(), account.secretKey());
+    listener =
+        eventLoops.openListener(
+            address,
+            tls,
+            socket ->
+                socket
+                    .pipeline()
+                    .addLast(
+                        new IdleStateHandler(IDLE_BODY_TIMEOUT_SECONDS, 0, 0),
+                        new HttpRequestDecoder(LIMITS),
+                        new HttpResponseEncoder(),
+                        new S3Connection(socket, backend, authenticator, account.bucket())));
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    listener.close().syncUninterruptibly();
+  }
+}

@@ -1,0 +1,101 @@
+package io.listguard.simulator;
+
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.common.Settings;
+import io.listguard.s3api.S3Exception;
+import io.listguard.s3api.S3Operation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** Counts the requests of one process, and applies latency, throttling and request faults. */
+final class FaultInjector {
+  private final Scheduler scheduler;
+  private final Map<S3Operation, LongAdder> requestCounts = new ConcurrentSkipListMap<>();
+  private final Map<String, Integer> prefixCounts = new HashMap<>();
+  private long prefixCountSecond;
+  private volatile Behavior behavior;
+
+  FaultInjector(Scheduler scheduler, Settings settings) {
+    this.scheduler = scheduler;
+    this.behavior = Behavior.parse(settings);
+  }
+
+  Behavior getBehavior() {
+    return behavior;
+  }
+
+  synchronized void configure(Map<String, String> changes) {
+    Settings.of("simulator", changes).checkKeys(SimulatorSettings.BEHAVIOR);
+    behavior = Behavior.parse(behavior.settings().withAll(changes));
+  }
+
+  Map<String, Long> getRequestCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    requestCounts.forEach((operation, count) -> counts.put(operation.name(), count.sum()));
+    return counts;
+  }
+
+  <T> CompletableFuture<T> run(
+      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+    requestCounts.computeIfAbsent(operation, unused -> new LongAdder()).increment();
+    Behavior current = behavior;
+    CompletableFuture<T> result = Futures.call(() -> applyFaults(current, key, request));
+    long meanNanos = current.latency().toNanos();
+    return meanNanos == 0
+        ? result
+        : scheduler
+            .sleep(Duration.ofNanos(meanNanos / 2 + scheduler.getRandom().nextLong(meanNanos)))
+            .thenCompose(unused -> result);
+  }
+
+  private <T> CompletableFuture<T> applyFaults(
+      Behavior current, String key, Supplier<CompletableFuture<T>> request) {
+    if (draw(current.throttleRate())
+        || (current.prefixRateLimit() > 0 && countInPrefix(key) > current.prefixRateLimit())) {
+      throw new S3Exception(S3Exception.Code.SLOW_DOWN, "Reduce the request rate");
+    }
+    failAtRate(current.errorRate());
+    if (draw(current.lateRequestRate())) {
+      Duration delay =
+          Duration.ofNanos(
+              scheduler.getRandom().nextLong(current.lateRequestDelay().toNanos() + 1));
+      scheduler.schedule(
+          delay, () -> Futures.addCallback(Futures.call(request), unused -> {}, unused -> {}));
+      throw new S3Exception(S3Exception.Code.NO_RESPONSE, "Simulated late request");
+    }
+    return !draw(current.lostReplyRate())
+        ? request.get()
+        : request
+            .get()
+            .handle(
+                (value, failure) -> {
+                  throw new S3Exception(S3Exception.Code.NO_RESPONSE, "Simulated lost reply");
+                });
+  }
+
+  void failAtRate(double rate) {
+    if (draw(rate)) {
+      throw new S3Exception(S3Exception.Code.INTERNAL_ERROR, "Simulated failure");
+    }
+  }
+
+  private boolean draw(double rate) {
+    return rate > 0 && scheduler.getRandom().nextDouble() < rate;
+  }
+
+  private synchronized int countInPrefix(String key) {
+    long second = scheduler.currentTimeMillis() / 1000;
+    if (second != prefixCountSecond) {
+      prefixCountSecond = second;
+      prefixCounts.clear();
+    }
+    return prefixCounts.merge(key.substring(0, key.lastIndexOf('/') + 1), 1, Integer::sum);
+  }
+}

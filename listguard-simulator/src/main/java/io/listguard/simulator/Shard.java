@@ -1,0 +1,286 @@
+package io.listguard.simulator;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Striped;
+import com.google.protobuf.ByteString;
+import io.listguard.common.Scheduler;
+import io.listguard.common.Settings;
+import io.listguard.simulator.proto.ChunkAccess;
+import io.listguard.simulator.proto.KeyHistory;
+import io.listguard.simulator.proto.KeyRange;
+import io.listguard.simulator.proto.KeyVersion;
+import io.listguard.simulator.proto.KeyWrite;
+import io.listguard.simulator.proto.ListedKey;
+import io.listguard.simulator.proto.ShardRequest;
+import io.listguard.simulator.proto.ShardResponse;
+import io.listguard.simulator.proto.StoredObject;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consistency model, for the keys of one process.
+ *
+ * <p>Invariant: a request sees the newest settled version of a key or any later one, chosen for
+ * each request. A version settles separately for listings and for reads.
+ */
+final class Shard {
+  /** A page ends after this many keys, even if none of them is shown. */
+  private static final int MAX_SCANNED_KEYS = 20_000;
+
+  private final int shardIndex;
+  private final ShardRouter router;
+  private final ShardStorage storage;
+  private final GeneratedObjects generated;
+  private final Scheduler scheduler;
+  private final FaultInjector faults;
+  private final Striped<Lock> locks = Striped.lock(256);
+  private final Map<ByteString, Long> absenceExpiries = new ConcurrentHashMap<>();
+
+  Shard(
+      int shardIndex,
+      ShardRouter router,
+      ShardStorage storage,
+      Scheduler scheduler,
+      FaultInjector faults) {
+    this.shardIndex = shardIndex;
+    this.router = router;
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.faults = faults;
+    Settings settings = faults.getBehavior().settings();
+    generated =
+        new GeneratedObjects(
+            settings.get(SimulatorSettings.GENERATED_OBJECTS),
+            settings.get(SimulatorSettings.GENERATED_SEED));
+  }
+
+  ShardResponse handle(ShardRequest request) {
+    var response = ShardResponse.newBuilder();
+    boolean consistent = request.getConsistent();
+    switch (request.getBodyCase()) {
+      case READ_KEY ->
+          runLocked(
+              request.getReadKey(), () -> readKey(request.getReadKey(), consistent, response));
+      case WRITE ->
+          runLocked(
+              request.getWrite().getKey(),
+              () -> writeKey(request.getWrite(), consistent, response));
+      case LIST -> listKeys(request.getList(), consistent, response);
+      case WRITE_CHUNK ->
+          storage.writeChunk(request.getWriteChunk().getId(), request.getWriteChunk().getContent());
+      case READ_CHUNK -> {
+        ChunkAccess chunk = request.getReadChunk();
+        response.setContent(storage.readChunk(chunk.getId(), chunk.getOffset(), chunk.getLength()));
+      }
+      case DELETE_CHUNK -> storage.deleteChunk(request.getDeleteChunk());
+      case CONFIGURE -> faults.configure(request.getConfigure().getValuesMap());
+      case GET_REQUEST_COUNTS -> response.putAllRequestCounts(faults.getRequestCounts());
+      case BODY_NOT_SET -> throw new IllegalArgumentException("ShardRequest has no body");
+    }
+    return response.build();
+  }
+
+  private void runLocked(ByteString key, Runnable action) {
+    Lock lock = locks.get(key);
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable StoredObject chooseObject(
+      ByteString key,
+      KeyHistory history,
+      boolean consistent,
+      ToLongFunction<KeyVersion> settleMillis) {
+    long now = scheduler.currentTimeMillis();
+    for (KeyVersion version : Lists.reverse(history.getVersionsList())) {
+      if (consistent
+          || settleMillis.applyAsLong(version) <= now
+          || faults.getBehavior().lagMode().drawEarlyVisibility(scheduler.getRandom())) {
+        return version.hasObject() ? version.getObject() : null;
+      }
+    }
+    return generated.findObject(key);
+  }
+
+  private void readKey(ByteString key, boolean consistent, ShardResponse.Builder response) {
+    Behavior behavior = faults.getBehavior();
+    long now = scheduler.currentTimeMillis();
+    KeyHistory history = storage.getHistory(key);
+    KeyVersion newest = getNewest(history);
+    if (!consistent && newest.getCachedAbsenceMillis() > now) {
+      if (behavior.renewAbsenceCache()) {
+        long expiry =
+            Math.min(
+                now + behavior.absenceCacheMillis(),
+                newest.getWriteMillis() + behavior.overwriteLagMillis());
+        storage.putHistory(
+            key,
+            history.toBuilder()
+                .setVersions(
+                    history.getVersionsCount() - 1,
+                    newest.toBuilder().setCachedAbsenceMillis(expiry))
+                .build());
+      }
+      return;
+    }
+    StoredObject object = chooseObject(key, history, consistent, KeyVersion::getReadSettleMillis);
+    if (object != null) {
+      response.setObject(object);
+    } else if (!consistent) {
+      long expiry = now + behavior.absenceCacheMillis();
+      absenceExpiries.put(key, expiry);
+      scheduler.schedule(
+          Duration.ofMillis(behavior.absenceCacheMillis()),
+          () -> absenceExpiries.remove(key, expiry));
+    }
+  }
+
+  private static KeyVersion getNewest(KeyHistory history) {
+    return history.getVersionsCount() == 0
+        ? KeyVersion.getDefaultInstance()
+        : history.getVersions(history.getVersionsCount() - 1);
+  }
+
+  private void writeKey(KeyWrite write, boolean consistent, ShardResponse.Builder response) {
+    ByteString key = write.getKey();
+    KeyHistory history = storage.getHistory(key);
+    if (write.hasStartMillis() && getNewest(history).getWriteMillis() > write.getStartMillis()) {
+      router.deleteChunks(write.getObject().getChunksList());
+      return;
+    }
+    long now = scheduler.currentTimeMillis();
+    var version = KeyVersion.newBuilder().setWriteMillis(now);
+    if (write.hasObject()) {
+      version.setObject(write.getObject());
+    }
+    if (!consistent) {
+      drawLags(version, key, history.getVersionsCount() == 0 && generated.findObject(key) == null);
+    } else if (getNewest(history).hasObject()) {
+      response.setObject(getNewest(history).getObject());
+    }
+    storeWithoutSettled(
+        key,
+        (write.getKeepChunks() ? KeyHistory.newBuilder() : history.toBuilder())
+            .addVersions(version)
+            .build());
+    long lagMillis = Math.max(version.getListSettleMillis(), version.getReadSettleMillis()) - now;
+    if (lagMillis > 0 && (history.getVersionsCount() > 0 || !write.hasObject())) {
+      scheduler.schedule(
+          Duration.ofMillis(lagMillis + 10),
+          () -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
+    }
+  }
+
+  private void drawLags(KeyVersion.Builder version, ByteString key, boolean newKey) {
+    Behavior behavior = faults.getBehavior();
+    long now = version.getWriteMillis();
+    long listBound = behavior.deleteLagMillis();
+    long readBound = behavior.deleteLagMillis();
+    if (version.hasObject()) {
+      listBound = behavior.listLagMillis();
+      readBound = newKey ? 0 : behavior.overwriteLagMillis();
+      version.setCachedAbsenceMillis(
+          Math.min(absenceExpiries.getOrDefault(key, 0L), now + behavior.overwriteLagMillis()));
+    }
+    version
+        .setListSettleMillis(now + behavior.lagMode().drawLag(listBound, scheduler.getRandom()))
+        .setReadSettleMillis(now + behavior.lagMode().drawLag(readBound, scheduler.getRandom()));
+  }
+
+  /** Stores {@code history} without the versions that no request can see any more. */
+  private void storeWithoutSettled(ByteString key, KeyHistory history) {
+    long now = scheduler.currentTimeMillis();
+    List<KeyVersion> versions = history.getVersionsList();
+    int firstKept = 0;
+    for (int i = 0; i < versions.size(); i++) {
+      KeyVersion version = versions.get(i);
+      if (Math.max(version.getListSettleMillis(), version.getReadSettleMillis()) <= now) {
+        firstKept = version.hasObject() || generated.findObject(key) != null ? i : i + 1;
+      }
+    }
+    storage.putHistory(
+        key,
+        KeyHistory.newBuilder()
+            .addAllVersions(versions.subList(firstKept, versions.size()))
+            .build());
+    versions
+        .subList(0, firstKept)
+        .forEach(version -> router.deleteChunks(version.getObject().getChunksList()));
+  }
+
+  private void listKeys(KeyRange range, boolean consistent, ShardResponse.Builder page) {
+    ByteString endKey = Keys.getPrefixEnd(range.getPrefix());
+    ByteString position =
+        Collections.max(List.of(range.getPrefix(), range.getStartKey()), Keys.ORDER);
+    long generatedIndex = generated.findCeiling(position);
+    try (ShardStorage.Cursor cursor = storage.openCursor(endKey)) {
+      for (int scannedCount = 0; ; scannedCount++) {
+        Map.Entry<ByteString, KeyHistory> stored = cursor.advanceTo(position);
+        ByteString generatedKey =
+            generatedIndex < generated.objectCount()
+                ? ByteString.copyFromUtf8(generated.getKey(generatedIndex))
+                : endKey;
+        if (stored != null && Keys.ORDER.compare(stored.getKey(), generatedKey) > 0) {
+          stored = null;
+        }
+        ByteString key = stored != null ? stored.getKey() : generatedKey;
+        if (Keys.ORDER.compare(key, endKey) >= 0) {
+          return;
+        }
+        if (page.getListedCount() == range.getLimit() || scannedCount == MAX_SCANNED_KEYS) {
+          page.setResumeKey(key);
+          return;
+        }
+        StoredObject object =
+            stored != null
+                ? chooseObject(key, stored.getValue(), consistent, KeyVersion::getListSettleMillis)
+                : router.getShard(key) == shardIndex ? generated.getObject(generatedIndex) : null;
+        ByteString commonPrefix = object == null ? null : findCommonPrefix(range, key);
+        if (commonPrefix != null) {
+          page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
+          position = Keys.getPrefixEnd(commonPrefix);
+          generatedIndex = generated.findCeiling(position);
+          continue;
+        }
+        if (object != null) {
+          page.addListed(
+              ListedKey.newBuilder()
+                  .setKey(key)
+                  .setObject(
+                      StoredObject.newBuilder()
+                          .setSize(object.getSize())
+                          .setEtag(object.getEtag())
+                          .setLastModifiedSeconds(object.getLastModifiedSeconds())));
+        }
+        position = Keys.getSuccessor(key);
+        generatedIndex += key.equals(generatedKey) ? 1 : 0;
+      }
+    }
+  }
+
+  private static @Nullable ByteString findCommonPrefix(KeyRange range, ByteString key) {
+    String delimiter = range.getDelimiter();
+    if (delimiter.isEmpty()) {
+      return null;
+    }
+    String rest = key.substring(range.getPrefix().size()).toStringUtf8();
+    int index = rest.indexOf(delimiter);
+    return index < 0
+        ? null
+        : key.substring(
+            0,
+            range.getPrefix().size()
+                + Utf8.encodedLength(rest.substring(0, index + delimiter.length())));
+  }
+}

@@ -1,0 +1,226 @@
+package io.listguard.simulator;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.objectstore.UploadPage;
+import io.listguard.objectstore.UploadedPart;
+import io.listguard.s3api.S3Backend;
+import io.listguard.s3api.S3Exception;
+import io.listguard.s3api.S3Operation;
+import io.listguard.simulator.proto.KeyRange;
+import io.listguard.simulator.proto.KeyWrite;
+import io.listguard.simulator.proto.ListedKey;
+import io.listguard.simulator.proto.ShardResponse;
+import io.listguard.simulator.proto.StoredObject;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The whole bucket, as any one process serves it. */
+final class SimulatedBucket implements S3Backend {
+  private static final int MAX_INLINE_BYTES = 32 << 10;
+
+  private final ShardRouter router;
+  private final Scheduler scheduler;
+  private final FaultInjector faults;
+  private final Consumer<LoggedRequest> log;
+  private final MultipartUploads uploads;
+
+  SimulatedBucket(
+      ShardRouter router, Scheduler scheduler, FaultInjector faults, Consumer<LoggedRequest> log) {
+    this.router = router;
+    this.scheduler = scheduler;
+    this.faults = faults;
+    this.log = log;
+    this.uploads = new MultipartUploads(router, scheduler);
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.ofEpochMilli(scheduler.currentTimeMillis())
+        .plus(faults.getBehavior().clockSkew());
+  }
+
+  @Override
+  public <T> CompletableFuture<T> intercept(
+      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+    return faults.run(operation, key, request);
+  }
+
+  private void logAccess(S3Operation operation, String key, int resultCount) {
+    log.accept(
+        new LoggedRequest(scheduler.currentTimeMillis(), operation, key, resultCount, "", ""));
+  }
+
+  @Override
+  public CompletableFuture<ObjectReader> openReader(String key, boolean headOnly) {
+    return router
+        .readKey(ByteString.copyFromUtf8(key), false)
+        .thenApply(
+            object -> {
+              logAccess(
+                  headOnly ? S3Operation.HEAD : S3Operation.GET, key, object.isPresent() ? 1 : 0);
+              return new ContentReader(
+                  router,
+                  key,
+                  object.orElseThrow(
+                      () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key)));
+            });
+  }
+
+  @Override
+  public CompletableFuture<ObjectWriter> openWriter(
+      String key, ObjectMetadata metadata, WriteCondition condition) {
+    rejectCondition(condition);
+    return CompletableFuture.completedFuture(
+        new ContentWriter(
+            router,
+            scheduler,
+            MAX_INLINE_BYTES,
+            object -> publishObject(key, addMetadata(object, metadata), KeyWrite.newBuilder())));
+  }
+
+  private static void rejectCondition(WriteCondition condition) {
+    if (!condition.equals(WriteCondition.NONE)) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED, "The simulated store has no conditional writes");
+    }
+  }
+
+  private static StoredObject.Builder addMetadata(
+      StoredObject.Builder object, ObjectMetadata metadata) {
+    return object
+        .setContentType(metadata.contentType())
+        .putAllUserMetadata(metadata.userMetadata());
+  }
+
+  private CompletableFuture<ShardResponse> publishObject(
+      String key, StoredObject.Builder object, KeyWrite.Builder write) {
+    write
+        .setKey(ByteString.copyFromUtf8(key))
+        .setObject(object.setLastModifiedSeconds(getTime().getEpochSecond()));
+    return router
+        .writeKey(write, false)
+        .thenApply(
+            response -> {
+              logAccess(S3Operation.PUT, key, 0);
+              return response;
+            });
+  }
+
+  @Override
+  public CompletableFuture<ListPage> listObjects(ListRequest request) {
+    String token = request.continuationToken();
+    ByteString startKey =
+        token != null
+            ? ByteString.copyFrom(Base64.getUrlDecoder().decode(token))
+            : Keys.getSuccessor(ByteString.copyFromUtf8(request.startAfter()));
+    var range =
+        KeyRange.newBuilder()
+            .setPrefix(ByteString.copyFromUtf8(request.prefix()))
+            .setDelimiter(request.delimiter())
+            .setStartKey(startKey)
+            .setLimit(Math.min(request.maxKeys(), ObjectStore.MAX_KEYS_PER_REQUEST));
+    return router
+        .listKeys(range.build(), false)
+        .thenApply(
+            page -> {
+              List<ObjectSummary> objects = new ArrayList<>();
+              List<String> commonPrefixes = new ArrayList<>();
+              ByteString resumeKey = page.getResumeKey();
+              for (ListedKey listed : page.getListedList()) {
+                if (listed.hasObject()) {
+                  objects.add(
+                      ContentReader.summarize(listed.getKey().toStringUtf8(), listed.getObject()));
+                } else {
+                  commonPrefixes.add(listed.getKey().toStringUtf8());
+                  // One shard may have stopped inside a prefix that another has reported.
+                  resumeKey =
+                      resumeKey.startsWith(listed.getKey())
+                          ? Keys.getPrefixEnd(listed.getKey())
+                          : resumeKey;
+                }
+              }
+              log.accept(
+                  new LoggedRequest(
+                      scheduler.currentTimeMillis(),
+                      S3Operation.LIST,
+                      request.prefix(),
+                      page.getListedCount(),
+                      startKey.toStringUtf8(),
+                      resumeKey.toStringUtf8()));
+              return new ListPage(
+                  objects,
+                  commonPrefixes,
+                  resumeKey.isEmpty()
+                      ? null
+                      : Base64.getUrlEncoder().encodeToString(resumeKey.toByteArray()));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObject(String key) {
+    faults.failAtRate(faults.getBehavior().deleteFailureRate());
+    return router
+        .writeKey(KeyWrite.newBuilder().setKey(ByteString.copyFromUtf8(key)), false)
+        .thenRun(() -> logAccess(S3Operation.DELETE, key, 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> renameObject(
+      String sourceKey, String key, WriteCondition condition) {
+    throw new S3Exception(S3Exception.Code.NOT_IMPLEMENTED, "The simulated store has no rename");
+  }
+
+  @Override
+  public CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
+    return uploads.create(
+        key,
+        addMetadata(StoredObject.newBuilder(), metadata)
+            .setLastModifiedSeconds(getTime().getEpochSecond()));
+  }
+
+  @Override
+  public CompletableFuture<ObjectWriter> openPartWriter(MultipartUpload upload, int partNumber) {
+    return uploads.openPartWriter(upload, partNumber);
+  }
+
+  @Override
+  public CompletableFuture<String> completeUpload(
+      MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition) {
+    rejectCondition(condition);
+    return uploads
+        .complete(upload, parts)
+        .thenCompose(
+            object ->
+                publishObject(
+                        upload.key(),
+                        object,
+                        KeyWrite.newBuilder()
+                            .setStartMillis(MultipartUploads.getStartMillis(upload)))
+                    .thenApply(unused -> object.getEtag()));
+  }
+
+  @Override
+  public CompletableFuture<Void> abortUpload(MultipartUpload upload) {
+    return uploads.end(upload, Set.of());
+  }
+
+  @Override
+  public CompletableFuture<UploadPage> listUploads(
+      String prefix, @Nullable MultipartUpload startAfter) {
+    return uploads.list(prefix, startAfter);
+  }
+}

@@ -1,0 +1,114 @@
+package io.listguard.simulator;
+
+import io.listguard.common.Scheduler;
+import io.listguard.common.Settings;
+import io.listguard.common.SystemScheduler;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.EventLoops;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcServer;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.s3api.S3Server;
+import io.listguard.simulator.proto.ShardRequest;
+import io.listguard.simulator.proto.ShardResponse;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** One process of the simulated store. It holds one shard and answers requests for all keys. */
+public final class Simulator {
+  private final Settings settings;
+  private final Scheduler scheduler =
+      new SystemScheduler("simulator", Runtime.getRuntime().availableProcessors());
+  private final int shardIndex;
+  private final FaultInjector faults;
+  private final SimulatorControl peers;
+  private final ShardRouter router;
+  private final Shard shard;
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length != 2 || !arguments[0].equals("--config")) {
+      throw new IllegalArgumentException("Expected the arguments --config FILE");
+    }
+    new Simulator(Settings.load(Path.of(arguments[1]), SimulatorSettings.ALL)).start();
+    Thread.currentThread().join();
+  }
+
+  Simulator(Settings settings) throws IOException {
+    this.settings = settings;
+    shardIndex = settings.get(SimulatorSettings.SHARD_INDEX);
+    faults = new FaultInjector(scheduler, settings);
+    peers = SimulatorControl.connect(settings);
+    router = new ShardRouter(settings.get(SimulatorSettings.PEERS).size(), this::route);
+    shard =
+        new Shard(
+            shardIndex,
+            router,
+            new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY)),
+            scheduler,
+            faults);
+  }
+
+  void start() throws IOException {
+    RpcServer.builder(EventLoops.getShared(), this::authenticatePeer)
+        .addService(
+            RpcService.PEER,
+            ShardRequest.parser(),
+            (principal, request) ->
+                CompletableFuture.supplyAsync(
+                    () -> RpcMessage.of(shard.handle(request.message())), scheduler))
+        .start(settings.get(SimulatorSettings.PEERS).get(shardIndex));
+    var account =
+        new S3Server.Account(
+            settings.get(S3Config.BUCKET),
+            settings.get(S3Config.ACCESS_KEY),
+            settings.get(S3Config.SECRET_KEY));
+    var bucket = new SimulatedBucket(router, scheduler, faults, openRequestLog());
+    var server =
+        new S3Server(
+            EventLoops.getShared(), settings.get(SimulatorSettings.ADDRESS), null, account, bucket);
+    LoggerFactory.getLogger(Simulator.class)
+        .info("Serving bucket {} on port {}", account, server.getPort());
+  }
+
+  private CompletableFuture<ShardResponse> route(int target, ShardRequest request) {
+    if (target != shardIndex) {
+      return peers.send(target, request);
+    }
+    return request.hasReadKey() || request.hasWrite()
+        ? CompletableFuture.completedFuture(shard.handle(request))
+        : CompletableFuture.supplyAsync(() -> shard.handle(request), scheduler);
+  }
+
+  private Principal authenticatePeer(String token) {
+    if (!MessageDigest.isEqual(
+        token.getBytes(StandardCharsets.UTF_8),
+        settings.get(S3Config.SECRET_KEY).getBytes(StandardCharsets.UTF_8))) {
+      throw new RequestException(
+          ErrorCode.UNAUTHENTICATED, "The token is not the store's secret key");
+    }
+    return Principal.newBuilder().setName("simulator").setIndexNode(true).build();
+  }
+
+  private Consumer<LoggedRequest> openRequestLog() throws IOException {
+    if (!settings.get(SimulatorSettings.LOG_REQUESTS)) {
+      return request -> {};
+    }
+    Path file = settings.get(SimulatorSettings.DATA_DIRECTORY).resolve(LoggedRequest.FILE_NAME);
+    var writer =
+        new PrintWriter(
+            new FileOutputStream(file.toFile(), /* append= */ true),
+            /* autoFlush= */ true,
+            StandardCharsets.UTF_8);
+    return request -> writer.println(request.formatLine());
+  }
+}
