@@ -6,8 +6,11 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.common.Scheduler;
+import io.listguard.common.SettingsException;
 import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
@@ -145,16 +148,21 @@ public final class ClientBuilder {
 
   private StoreConnection createStoreConnection(Scheduler clientScheduler) {
     ObjectStore shared = store;
+    Map<String, String> environment = Map.copyOf(variables);
     return new StoreConnection(
-        () -> {
-          if (shared == null) {
-            throw new RequestException(ErrorCode.INVALID_ARGUMENT, "The client has no store");
-          }
-          return shared;
-        },
-        /* owned= */ false,
+        () -> shared != null ? shared : openStore(environment),
+        /* owned= */ shared == null,
         clientScheduler,
         storeTimeout);
+  }
+
+  private static ObjectStore openStore(Map<String, String> environment) {
+    try {
+      return new S3ObjectStore(S3Config.fromEnvironment(environment));
+    } catch (SettingsException e) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "The client has no store: " + e.getMessage());
+    }
   }
 
   private String getRequired(String name) {

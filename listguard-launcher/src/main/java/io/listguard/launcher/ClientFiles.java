@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.xml.XmlEscapers;
 import io.listguard.common.Settings;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.TokenSigner;
@@ -52,6 +53,9 @@ final class ClientFiles {
           "LISTGUARD_GATEWAY_ENDPOINT",
           getScheme(gateway) + ProcessRole.GATEWAY.getListenAddresses(gateway).get(0));
     }
+    S3Config store = S3Config.fromSettings(node);
+    variables.putAll(store.toEnvironment());
+    variables.put("LISTGUARD_URI", "listguard://" + store.bucket());
     variables.put("HADOOP_CONF_DIR", directory.resolve(HADOOP_DIRECTORY).toString());
     variables.put("AWS_EC2_METADATA_DISABLED", "true");
     return ImmutableMap.copyOf(variables);

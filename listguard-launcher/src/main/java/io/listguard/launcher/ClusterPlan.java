@@ -6,7 +6,9 @@ import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Settings;
 import io.listguard.common.Units;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.server.NodeSettings;
+import io.listguard.simulator.SimulatorSettings;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 final class ClusterPlan {
   static final int MAX_PER_ROLE = 32;
 
+  private static final String BUCKET = "data";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path directory;
@@ -27,6 +30,8 @@ final class ClusterPlan {
   private final int basePort;
   private final Duration maxLag;
   private final long incarnation = RANDOM.nextLong(1, Long.MAX_VALUE);
+  private final String accessKey = generateSecret(10);
+  private final String secretKey = generateSecret(25);
   private final String clusterSecret = generateSecret(32);
 
   ClusterPlan(Path directory, Map<ProcessRole, List<String>> hosts, int basePort, Duration maxLag) {
@@ -51,7 +56,8 @@ final class ClusterPlan {
         result.put(
             process,
             switch (role) {
-              case STORE, GATEWAY -> empty;
+              case GATEWAY -> empty;
+              case STORE -> addStoreSettings(empty, index);
               case INDEX -> addIndexSettings(empty, index);
             });
       }
@@ -64,7 +70,8 @@ final class ClusterPlan {
         IntStream.range(0, getHosts(ProcessRole.INDEX).size())
             .mapToObj(id -> id + "=" + formatAddress(ProcessRole.INDEX, id, 1))
             .collect(joining(","));
-    return base.with(NodeSettings.NODE_ID, String.valueOf(nodeId))
+    return addStoreAccess(base)
+        .with(NodeSettings.NODE_ID, String.valueOf(nodeId))
         .with(NodeSettings.DATA_DIRECTORY, "data")
         .with(NodeSettings.CLIENT_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 0))
         .with(NodeSettings.PEER_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 1))
@@ -72,7 +79,40 @@ final class ClusterPlan {
         .with(NodeSettings.PEERS, peers)
         .with(NodeSettings.INCARNATION, String.valueOf(incarnation))
         .with(NodeSettings.SECRET, clusterSecret)
-        .with(NodeSettings.LAG_BOUND, Units.formatDuration(maxLag));
+        .with(NodeSettings.LAG_BOUND, Units.formatDuration(maxLag))
+        .with(NodeSettings.LONGEST_REQUEST, Units.formatDuration(getLongestRequest()));
+  }
+
+  private Settings addStoreSettings(Settings base, int shardIndex) {
+    String peers =
+        IntStream.range(0, getHosts(ProcessRole.STORE).size())
+            .mapToObj(index -> formatAddress(ProcessRole.STORE, index, 1))
+            .collect(joining(","));
+    return SimulatorSettings.withLag(addAccount(base), maxLag)
+        .with(SimulatorSettings.ADDRESS, formatAddress(ProcessRole.STORE, shardIndex, 0))
+        .with(SimulatorSettings.PEERS, peers)
+        .with(SimulatorSettings.SHARD_INDEX, String.valueOf(shardIndex))
+        .with(
+            SimulatorSettings.LATE_REQUEST_DELAY,
+            Units.formatDuration(Duration.ofMillis(getLongestRequest().toMillis() / 2)));
+  }
+
+  private Settings addAccount(Settings base) {
+    return base.with(S3Config.BUCKET, BUCKET)
+        .with(S3Config.ACCESS_KEY, accessKey)
+        .with(S3Config.SECRET_KEY, secretKey);
+  }
+
+  private Duration getLongestRequest() {
+    return Duration.ofMillis(Math.max(1000, maxLag.toMillis() / 3));
+  }
+
+  /** Points a process at the simulated store, if the cluster has one. */
+  private Settings addStoreAccess(Settings base) {
+    return getHosts(ProcessRole.STORE).isEmpty()
+        ? base
+        : addAccount(base)
+            .with(S3Config.ENDPOINT, "http://" + formatAddress(ProcessRole.STORE, 0, 0));
   }
 
   private List<String> getHosts(ProcessRole role) {
@@ -85,8 +125,8 @@ final class ClusterPlan {
     int offset =
         switch (role) {
           case INDEX -> 3 * indexOnHost;
-          case STORE -> 100 + indexOnHost;
-          case GATEWAY -> 150 + indexOnHost;
+          case STORE -> 100 + 2 * indexOnHost;
+          case GATEWAY -> 165 + indexOnHost;
         };
     return HostAndPort.fromParts(host, basePort + offset + portIndex).toString();
   }

@@ -2,6 +2,8 @@ package io.listguard.launcher;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import io.listguard.server.IndexNode;
+import io.listguard.simulator.SimulatorControl;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -90,6 +92,10 @@ public final class LocalCluster implements Closeable {
         .orElseThrow(() -> new IllegalArgumentException(name + " is not one of " + processes));
   }
 
+  public SimulatorControl connectSimulator() throws IOException {
+    return SimulatorControl.connect(getProcesses(ProcessRole.STORE).get(0).getSettings());
+  }
+
   /** Starts the processes that are not running, and waits until all serve requests. */
   public void start() throws IOException {
     for (ClusterProcess process : processes) {
@@ -129,11 +135,18 @@ public final class LocalCluster implements Closeable {
     }
   }
 
-  /** Kills every process. The directory stays. */
+  private void deleteHighWaterMarks() throws IOException {
+    for (ClusterProcess node : getProcesses(ProcessRole.INDEX)) {
+      Files.deleteIfExists(IndexNode.createReplicationConfig(node.getSettings()).getMarkFile());
+    }
+  }
+
+  /** Kills every process and frees their shared memory, as a reboot would. The directory stays. */
   @Override
   public void close() throws IOException {
     try (var closer = Closer.create()) {
       closer.register(this::detach);
+      closer.register(this::deleteHighWaterMarks);
       processes.forEach(process -> closer.register(process::kill));
     }
   }

@@ -5,6 +5,7 @@ import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.server.NodeSettings;
+import io.listguard.simulator.SimulatorSettings;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -23,7 +24,8 @@ public enum ProcessRole {
   /** Returns every setting that the file of such a process may contain. */
   public List<Setting<?>> getDeclarations() {
     return switch (this) {
-      case STORE, GATEWAY -> List.of();
+      case GATEWAY -> List.of();
+      case STORE -> SimulatorSettings.ALL;
       case INDEX -> NodeSettings.ALL;
     };
   }
@@ -39,7 +41,13 @@ public enum ProcessRole {
   /** Returns the addresses of a process, the one for its clients first. */
   public List<HostAndPort> getListenAddresses(Settings settings) {
     return switch (this) {
-      case STORE, GATEWAY -> List.of();
+      case GATEWAY -> List.of();
+      case STORE ->
+          List.of(
+              settings.get(SimulatorSettings.ADDRESS),
+              settings
+                  .get(SimulatorSettings.PEERS)
+                  .get(settings.get(SimulatorSettings.SHARD_INDEX)));
       case INDEX ->
           List.of(
               settings.get(NodeSettings.CLIENT_ADDRESS),
@@ -56,6 +64,8 @@ public enum ProcessRole {
     return List.of(
         this == GATEWAY ? "-Xmx1g" : "-Xmx2g",
         "-XX:MaxGCPauseMillis=30",
+        // The JDK calls System.gc() to free direct buffers, which must not stop the world.
+        "-XX:+ExplicitGCInvokesConcurrent",
         "-XX:+ExitOnOutOfMemoryError");
   }
 

@@ -6,10 +6,12 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.ValueType;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.RpcLimits;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.reconciler.ReconcilerConfig;
+import io.listguard.server.replication.ReplicationSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -64,11 +66,13 @@ public final class NodeSettings {
           1,
           1024,
           "The number of partitions, fixed when the cluster is created.");
-  public static final Setting<Duration> HEARTBEAT_TIMEOUT =
-      Setting.ofDuration(
-          "cluster.heartbeat-timeout",
-          "1s",
-          "How long another node may be silent before calls to it fail.");
+  public static final Setting<Integer> REPLICA_COUNT =
+      Setting.ofInt(
+          "cluster.replicas",
+          3,
+          1,
+          7,
+          "Replicas of each partition, capped at the number of nodes. Fixed when the cluster is created.");
 
   public static final Setting<Duration> LAG_BOUND =
       Setting.ofDuration(
@@ -127,6 +131,8 @@ public final class NodeSettings {
           Integer.MAX_VALUE,
           "Unanswered requests on one client connection.");
 
+  public static final Setting<Path> AUDIT_DIRECTORY =
+      Setting.ofPath("audit.directory", "audit", "Holds the audit log.");
   public static final Setting<Long> AUDIT_LOG_SIZE =
       Setting.ofSize(
           "audit.max-size", "2GiB", "The total size of the audit log files, oldest dropped first.");
@@ -135,15 +141,17 @@ public final class NodeSettings {
   public static final ImmutableList<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()
           .add(NODE_ID, DATA_DIRECTORY, CLIENT_ADDRESS, PEER_ADDRESS, HTTP_ADDRESS, THREAD_COUNT)
-          .add(PEERS, INCARNATION, SECRET, PARTITION_COUNT, HEARTBEAT_TIMEOUT)
+          .add(PEERS, INCARNATION, SECRET, PARTITION_COUNT, REPLICA_COUNT)
           .addAll(TlsSettings.ALL)
+          .addAll(S3Config.SETTINGS)
           .add(LAG_BOUND, LONGEST_REQUEST)
+          .addAll(ReplicationSettings.ALL)
           .add(HISTORY_RETENTION, SPLIT_THRESHOLD, SPLIT_FAN_OUT)
           .addAll(ListingConfig.SETTINGS)
           .addAll(ReconcilerConfig.SETTINGS)
           .add(MAX_CONNECTIONS, MAX_REQUEST_SIZE)
           .add(MAX_IN_FLIGHT_HEAP_PERCENT, MAX_CALLS_PER_CONNECTION)
-          .add(AUDIT_LOG_SIZE)
+          .add(AUDIT_DIRECTORY, AUDIT_LOG_SIZE)
           .build();
 
   private NodeSettings() {}

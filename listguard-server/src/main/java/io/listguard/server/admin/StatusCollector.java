@@ -2,13 +2,10 @@ package io.listguard.server.admin;
 
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
-import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.Request;
-import io.listguard.protocol.wire.Response;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Table;
@@ -18,24 +15,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Gathers the status of all nodes. It needs no quorum. */
 public record StatusCollector(
-    Index index,
-    Map<Integer, HostAndPort> peerAddresses,
-    PeerChannels peers,
-    Duration lagBound,
-    Supplier<CompletableFuture<NodeStatus>> localStatus) {
+    Index index, Map<Integer, HostAndPort> peerAddresses, PeerChannels peers, Duration lagBound) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   static final Request NODE_STATUS_REQUEST =
       Request.newBuilder().setAdmin(AdminRequest.newBuilder().setGetNodeStatus(true)).build();
-
-  CompletableFuture<NodeStatus> getNodeStatus() {
-    return localStatus.get();
-  }
 
   CompletableFuture<ClusterStatus> getClusterStatus() {
     return Futures.mapAll(peerAddresses.keySet(), this::queryNode)
@@ -55,14 +43,8 @@ public record StatusCollector(
 
   private CompletableFuture<NodeStatus> queryNode(int nodeId) {
     return peers
-        .callService(nodeId, RpcService.CLIENT, NODE_STATUS_REQUEST, Response.parser(), TIMEOUT)
-        .thenApply(
-            response -> {
-              if (response.hasFailure()) {
-                throw new RequestException(response.getFailure());
-              }
-              return response.getAdmin().getNodeStatus().toBuilder();
-            })
+        .sendAdmin(nodeId, NODE_STATUS_REQUEST.getAdmin())
+        .thenApply(response -> response.getNodeStatus().toBuilder())
         .exceptionally(failure -> NodeStatus.newBuilder().setError(getMessage(failure)))
         .thenApply(
             status ->

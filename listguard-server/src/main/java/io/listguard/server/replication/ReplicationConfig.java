@@ -45,7 +45,7 @@ public record ReplicationConfig(
     return Hashing.sha256().hashString(describeCluster(), UTF_8).asLong();
   }
 
-  Path getMarkFile() {
+  public Path getMarkFile() {
     return settings
         .get(ReplicationSettings.MARK_DIRECTORY)
         .resolve("listguard-%016x-%s.mark".formatted(computeFingerprint(), nodeId));

@@ -1,0 +1,164 @@
+package io.listguard.cli;
+
+import io.listguard.launcher.ClusterBuilder;
+import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.ProcessRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    description = "Start or stop a local cluster, or write the settings for several hosts.",
+    subcommands = {
+      ClusterCommand.Start.class,
+      ClusterCommand.Stop.class,
+      ClusterCommand.Configure.class
+    })
+final class ClusterCommand {
+  private ClusterCommand() {}
+
+  abstract static class DirectoryCommand implements Callable<Integer> {
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "DIR",
+        description = "Holds the cluster's settings, data and logs.")
+    Path directory = Path.of("");
+  }
+
+  abstract static class SetupCommand extends DirectoryCommand {
+    @Option(
+        names = "--base-port",
+        paramLabel = "N",
+        description = "Use ports from N to N+199 (default: ${DEFAULT-VALUE}).")
+    int basePort = 7400;
+
+    @Option(
+        names = "--max-lag",
+        paramLabel = "DURATION",
+        description = "Every lag of the simulator, and the index's lag bound (default: 90s).")
+    Duration maxLag = Duration.ofSeconds(90);
+
+    @Option(
+        names = "--set",
+        paramLabel = "KEY=VALUE",
+        description = "Override a setting in all processes, or with index-0:KEY in one.")
+    Map<String, String> overrides = new LinkedHashMap<>();
+
+    final ClusterBuilder createBuilder() {
+      ClusterBuilder builder =
+          LocalCluster.builder(directory).setBasePort(basePort).setMaxLag(maxLag);
+      overrides.forEach(builder::set);
+      return builder;
+    }
+  }
+
+  @Command(
+      name = "start",
+      description = {
+        "Start a local cluster, and return when it serves requests.",
+        "An existing cluster keeps its data and settings, apart from --set, and only its stopped processes start."
+      },
+      footer = "%nExample:%n  listguard cluster start --directory /tmp/cluster --max-lag 2s")
+  static final class Start extends SetupCommand {
+    @Option(names = "--index-nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int indexNodeCount = 3;
+
+    @Option(names = "--store-nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int storeNodeCount = 2;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int gatewayCount = 0;
+
+    @Override
+    public Integer call() throws IOException {
+      LocalCluster cluster =
+          createBuilder()
+              .setIndexNodeCount(indexNodeCount)
+              .setStoreNodeCount(storeNodeCount)
+              .setGatewayCount(gatewayCount)
+              .start();
+      cluster.detach();
+      System.out.println("Running: " + cluster.getProcesses());
+      System.out.println("To connect, source " + cluster.getDirectory().resolve("cluster.env"));
+      return 0;
+    }
+  }
+
+  @Command(name = "stop", description = "Stop a local cluster, and keep its data.")
+  static final class Stop extends DirectoryCommand {
+    @Override
+    public Integer call() throws IOException {
+      LocalCluster.open(directory).stop();
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "configure",
+      description = {
+        "Write the settings, credentials and TLS certificates of a cluster on several hosts.",
+        "Without --store-hosts, give the store.* settings of a real store with --set."
+      },
+      footer =
+          "%nExample:%n  listguard cluster configure --directory setup --index-hosts a,b,c --store-hosts d")
+  static final class Configure extends SetupCommand {
+    @Option(
+        names = "--index-hosts",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "One index node on each.")
+    List<String> indexHosts = new ArrayList<>();
+
+    @Option(
+        names = "--store-hosts",
+        split = ",",
+        paramLabel = "HOST",
+        description = "One node of the simulated store on each.")
+    List<String> storeHosts = new ArrayList<>();
+
+    @Option(
+        names = "--gateway-hosts",
+        split = ",",
+        paramLabel = "HOST",
+        description = "One gateway on each.")
+    List<String> gatewayHosts = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+      createBuilder()
+          .setHosts(ProcessRole.INDEX, indexHosts)
+          .setHosts(ProcessRole.STORE, storeHosts)
+          .setHosts(ProcessRole.GATEWAY, gatewayHosts)
+          .writeHostFiles()
+          .forEach(Configure::printInstruction);
+      return 0;
+    }
+
+    private static void printInstruction(ClusterProcess process, String host) {
+      String command =
+          switch (process.getRole()) {
+            case STORE -> "simulator";
+            case INDEX -> "server";
+            case GATEWAY -> "gateway";
+          };
+      System.out.printf(
+          "Copy %s to %s and run: listguard %s --config %s/%s%n",
+          process.getDirectory(),
+          host,
+          command,
+          process.getName(),
+          process.getSettingsFile().getFileName());
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.listguard.cli;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.listing.ListingEntry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = "Download a file or a directory tree. Each local file is replaced atomically.",
+    footer = "%nExample:%n  listguard get /events/day=1 ./day1")
+final class GetCommand extends ClientCommand {
+  @Mixin Transfers transfers = new Transfers();
+
+  @Parameters(index = "0", paramLabel = "PATH", description = "A file or a directory.")
+  String source = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "LOCAL",
+      description = "The destination. A file keeps its name if this is a directory.")
+  Path destination = Path.of("");
+
+  @Override
+  void run(ListGuardClient client, Output output) throws IOException {
+    Listing listing = client.list(source, ListOptions.RECURSIVE);
+    if (!listing.isFile() && !Files.isDirectory(destination)) {
+      Files.createDirectories(destination);
+    }
+    boolean intoDirectory = Files.isDirectory(destination);
+    for (ListingEntry entry : listing) {
+      // Parsing rejects "..", so the local path stays under the destination.
+      var path = NamespacePath.parse(listing.isFile() ? source : source + "/" + entry.name());
+      Path local = intoDirectory ? destination.resolve("./" + entry.name()) : destination;
+      if (entry.isDirectory()) {
+        Files.createDirectories(local);
+      } else {
+        transfers.add(entry.length(), progress -> downloadFile(client, path, local, progress));
+      }
+    }
+    transfers.runAll();
+  }
+
+  private static void downloadFile(
+      ListGuardClient client, NamespacePath path, Path local, Transfers.Progress progress)
+      throws IOException {
+    // A link, device or pipe, such as /dev/stdout, is written through and not replaced.
+    if (Files.exists(local) && !Files.isRegularFile(local, LinkOption.NOFOLLOW_LINKS)) {
+      copyFile(client, path, local, progress);
+      return;
+    }
+    Path temporary = local.resolveSibling(".listguard-" + UUID.randomUUID());
+    try {
+      copyFile(client, path, temporary, progress);
+      Files.move(temporary, local, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  private static void copyFile(
+      ListGuardClient client, NamespacePath path, Path local, Transfers.Progress progress)
+      throws IOException {
+    try (InputStream input = client.open(path.toString());
+        OutputStream file = Files.newOutputStream(local)) {
+      Transfers.copyBytes(input, file, progress);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.listguard.cli;
+
+import io.listguard.client.ListGuardClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "mv",
+    description = "Atomically rename a file or a directory of any size.",
+    footer = "%nExample:%n  listguard mv /events/_temporary /events/day=1")
+final class MoveCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "SOURCE", description = "A file or a directory.")
+  String source = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "DESTINATION",
+      description = "The exact new path. It must not exist, and its parent must.")
+  String destination = "";
+
+  @Override
+  void run(ListGuardClient client, Output output) throws IOException {
+    client.rename(source, destination);
+  }
+}

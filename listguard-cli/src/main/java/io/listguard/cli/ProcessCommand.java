@@ -1,0 +1,32 @@
+package io.listguard.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one process of a cluster in the foreground, until it receives a signal. */
+abstract class ProcessCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The process's .properties file.")
+  String settingsFile = "";
+
+  abstract void runMain(String... arguments) throws Exception;
+
+  @Override
+  public final Integer call() throws Exception {
+    runMain("--config", settingsFile);
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  @Command(name = "server", description = "Run an index node in the foreground.")
+  static final class Server extends ProcessCommand {
+    @Override
+    void runMain(String... arguments) throws Exception {
+      io.listguard.server.IndexNode.main(arguments);
+    }
+  }
+}

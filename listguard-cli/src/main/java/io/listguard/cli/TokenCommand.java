@@ -1,0 +1,106 @@
+package io.listguard.cli;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Right;
+import io.listguard.protocol.wire.TokenList;
+import io.listguard.server.rpc.Rights;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Create, list and revoke access tokens.",
+    subcommands = {
+      TokenCommand.Create.class,
+      TokenCommand.ListTokens.class,
+      TokenCommand.Revoke.class
+    })
+final class TokenCommand {
+  private TokenCommand() {}
+
+  @Command(
+      name = "create",
+      description = "Print a new token. Each right covers a path and everything under it.",
+      footer = "%nExample:%n  listguard token create nightly --read /raw --write /warehouse")
+  static final class Create extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "Shown in the audit log.")
+    String name = "";
+
+    @Option(names = "--read", paramLabel = "PATH", description = "Allow listings and lookups.")
+    List<String> readPaths = new ArrayList<>();
+
+    @Option(names = "--write", paramLabel = "PATH", description = "Also allow changes.")
+    List<String> writePaths = new ArrayList<>();
+
+    @Option(
+        names = "--admin",
+        paramLabel = "PATH",
+        description = "Also allow import and fsck and, on /, the management of tokens and nodes.")
+    List<String> adminPaths = new ArrayList<>();
+
+    @Override
+    void run(ListGuardClient client, Output output) throws IOException {
+      String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+      var principal = Principal.newBuilder().setTokenId(id).setName(name);
+      addGrants(principal, Right.RIGHT_READ, readPaths);
+      addGrants(principal, Right.RIGHT_WRITE, writePaths);
+      addGrants(principal, Right.RIGHT_ADMIN, adminPaths);
+      var request = AdminRequest.newBuilder().setCreateToken(principal).build();
+      output.printLine(client.sendAdmin(request, ADMIN_TIMEOUT).getToken());
+    }
+
+    private static void addGrants(Principal.Builder principal, Right right, List<String> paths) {
+      for (String path : paths) {
+        principal.addGrantsBuilder().setRight(right).setPath(NamespacePath.parse(path).toString());
+      }
+    }
+  }
+
+  @Command(name = "list", description = "List the ids and rights of the valid tokens.")
+  static final class ListTokens extends ClientCommand {
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Override
+    void run(ListGuardClient client, Output output) throws IOException {
+      var request = AdminRequest.newBuilder().setListTokens(true).build();
+      TokenList tokens = client.sendAdmin(request, ADMIN_TIMEOUT).getTokens();
+      if (json) {
+        output.printJson(tokens);
+      } else {
+        output.printTable(
+            List.of("Id", "Name", "Rights"),
+            tokens.getActiveList().stream().map(ListTokens::describeToken).toList());
+      }
+    }
+
+    private static List<String> describeToken(Principal token) {
+      String rights =
+          token.getGrantsList().stream()
+              .map(grant -> Rights.formatRight(grant.getRight()) + " " + grant.getPath())
+              .collect(Collectors.joining(", "));
+      return List.of(token.getTokenId(), token.getName(), rights);
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke a token, also on its open connections.")
+  static final class Revoke extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The id that `token list` shows.")
+    String id = "";
+
+    @Override
+    void run(ListGuardClient client, Output output) throws IOException {
+      client.sendAdmin(AdminRequest.newBuilder().setRevokeTokenId(id).build(), ADMIN_TIMEOUT);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.listguard.server;
+
+import com.google.common.collect.Comparators;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.Setting;
+import io.listguard.common.Settings;
+import io.listguard.common.SystemScheduler;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.EventLoops;
+import io.listguard.protocol.rpc.NettyTransport;
+import io.listguard.protocol.rpc.RpcLimits;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcServer;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Request;
+import io.listguard.server.admin.AccessControl;
+import io.listguard.server.admin.AdminService;
+import io.listguard.server.admin.AuditLog;
+import io.listguard.server.admin.HotDirectories;
+import io.listguard.server.admin.HttpEndpoint;
+import io.listguard.server.admin.NodeMonitor;
+import io.listguard.server.admin.RequestRecorder;
+import io.listguard.server.admin.StatusCollector;
+import io.listguard.server.admin.TokenRegistry;
+import io.listguard.server.replication.ReplicaHost;
+import io.listguard.server.replication.ReplicationConfig;
+import io.listguard.server.replication.ReplicationSettings;
+import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.rpc.PeerChannels;
+import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.rpc.TokenSigner;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Periodic;
+import io.listguard.server.transaction.TransactionService;
+import io.listguard.server.transaction.proto.PeerRequest;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The index node process: {@link IndexServices} on real sockets, threads, Raft and disks. */
+public final class IndexNode {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexNode.class);
+  private static final Duration REVOCATION_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MIN_SECRET_LENGTH = 32;
+
+  /** Closed in reverse order, so clients leave first. The peer port stays open to the end. */
+  private final Closer resources = Closer.create();
+
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Settings settings;
+  private final int threadCount;
+  private final TokenSigner signer;
+  private final SystemScheduler scheduler;
+  private final EventLoops peerLoops;
+  private final PeerChannels peers;
+  private final IndexServices services;
+  private final AuditLog auditLog;
+  private final ReplicaHost replicas;
+
+  /** Runs a node until the JVM is told to exit or the node's disk fails. */
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 2 || !arguments[0].equals("--config")) {
+      throw new IllegalArgumentException("Expected the arguments --config FILE");
+    }
+    var node = new IndexNode(Settings.load(Path.of(arguments[1]), NodeSettings.ALL));
+    node.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
+    LOG.error("Exiting after a storage failure", node.replicas.getFailure().join());
+    Runtime.getRuntime().halt(1);
+  }
+
+  private IndexNode(Settings settings) throws IOException {
+    checkSettings(settings);
+    this.settings = settings;
+    int configuredThreadCount = settings.get(NodeSettings.THREAD_COUNT);
+    threadCount =
+        configuredThreadCount > 0
+            ? configuredThreadCount
+            : Runtime.getRuntime().availableProcessors();
+    signer = new TokenSigner(settings.get(NodeSettings.SECRET));
+    scheduler = new SystemScheduler("worker", threadCount);
+    // Peers have their own event loops, so that no quorum round waits behind a listing's bytes.
+    peerLoops = new EventLoops("peer", Math.max(1, threadCount / 2));
+    var transport =
+        new NettyTransport(
+            peerLoops,
+            signer.createToken(TokenSigner.INDEX_NODE),
+            TlsSettings.createClientContext(settings),
+            Comparators.max(
+                NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT,
+                settings.get(ReplicationSettings.ELECTION_TIMEOUT)));
+    peers = new PeerChannels(transport, settings.get(NodeSettings.PEERS));
+    var store = new S3ObjectStore(S3Config.fromSettings(settings));
+    services = new IndexServices(settings, scheduler, peers, store, metrics);
+    replicas =
+        ReplicaHost.open(createReplicationConfig(settings), transport, services.getTransactions());
+    auditLog =
+        new AuditLog(
+            settings.get(NodeSettings.AUDIT_DIRECTORY), settings.get(NodeSettings.AUDIT_LOG_SIZE));
+  }
+
+  private static void checkSettings(Settings settings) {
+    if (settings.get(NodeSettings.SECRET).length() < MIN_SECRET_LENGTH) {
+      throw settings.createError(
+          NodeSettings.SECRET, "expected at least " + MIN_SECRET_LENGTH + " characters");
+    }
+    var nodeIds = settings.get(NodeSettings.PEERS).keySet();
+    if (!nodeIds.contains(settings.get(NodeSettings.NODE_ID))) {
+      throw settings.createError(NodeSettings.NODE_ID, "expected one of the peers " + nodeIds);
+    }
+    if (settings.get(TlsSettings.CERTIFICATE).isPresent()
+        != settings.get(TlsSettings.CA_CERTIFICATE).isPresent()) {
+      throw settings.createError(
+          TlsSettings.CA_CERTIFICATE, "expected if and only if tls.certificate is set");
+    }
+  }
+
+  public static ReplicationConfig createReplicationConfig(Settings settings) {
+    return new ReplicationConfig(
+        String.valueOf(settings.get(NodeSettings.INCARNATION)),
+        settings.get(NodeSettings.NODE_ID),
+        settings.get(NodeSettings.PEERS),
+        settings.get(NodeSettings.PARTITION_COUNT) + 1,
+        settings.get(NodeSettings.REPLICA_COUNT),
+        settings.get(NodeSettings.DATA_DIRECTORY),
+        settings);
+  }
+
+  private void start() throws IOException {
+    Index index = services.getTransactions().getIndex();
+    var tokens = new TokenRegistry(index, signer);
+    var hotDirectories = new HotDirectories(scheduler);
+    var monitor =
+        new NodeMonitor(
+            settings.get(NodeSettings.CLIENT_ADDRESS),
+            replicas,
+            services.getTransactions(),
+            hotDirectories,
+            metrics);
+    var status =
+        new StatusCollector(
+            index, settings.get(NodeSettings.PEERS), peers, settings.get(NodeSettings.LAG_BOUND));
+    var admin =
+        new AdminService(
+            settings.get(NodeSettings.NODE_ID), peers, replicas, monitor, status, tokens);
+
+    startPeerServer(services.createHandler(admin::createHandler));
+    resources.register(auditLog::close);
+    resources.register(services::close);
+    resources.register(replicas::close);
+    replicas.start();
+    services.start();
+    Periodic.start(scheduler, REVOCATION_POLL_INTERVAL, replicas.getFailure(), tokens::readTokens);
+
+    var clientLoops = new EventLoops("client", threadCount);
+    RequestHandler handler =
+        services.createHandler(next -> new AccessControl(tokens, admin.createHandler(next)));
+    RpcServer clientServer =
+        startClientServer(
+            clientLoops, new RequestRecorder(metrics, auditLog, hotDirectories, handler));
+    resources.register(clientServer::close);
+    monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
+
+    HostAndPort httpAddress = settings.get(NodeSettings.HTTP_ADDRESS);
+    new EventLoops("http", 1)
+        .openListener(
+            httpAddress,
+            TlsSettings.createServerContext(settings, httpAddress),
+            new HttpEndpoint(signer, tokens, status, metrics)::initializeSocket);
+    LOG.info("Listening for clients on {} and HTTP on {}", clientServer.getAddress(), httpAddress);
+  }
+
+  private void startPeerServer(RequestHandler adminHandler) throws IOException {
+    TransactionService transactions = services.getTransactions();
+    startServer(
+        NodeSettings.PEER_ADDRESS,
+        RpcServer.builder(peerLoops, this::authenticatePeer)
+            .addService(RpcService.RAFT, RaftRequest.parser(), replicas)
+            .addService(RpcService.CLIENT, Request.parser(), adminHandler)
+            .addService(
+                RpcService.PEER,
+                PeerRequest.parser(),
+                (principal, request) ->
+                    transactions.handle(request.message()).thenApply(RpcMessage::of)));
+  }
+
+  private Principal authenticatePeer(String token) {
+    Principal principal = signer.verifyToken(token);
+    if (!principal.getIndexNode()) {
+      throw new RequestException(ErrorCode.PERMISSION_DENIED, "This port is for index nodes only");
+    }
+    return principal;
+  }
+
+  private RpcServer startClientServer(EventLoops loops, RequestHandler handler) throws IOException {
+    long maxInFlightBytes =
+        Runtime.getRuntime().maxMemory()
+            / 100
+            * settings.get(NodeSettings.MAX_IN_FLIGHT_HEAP_PERCENT);
+    var limits =
+        new RpcLimits(
+            settings.get(NodeSettings.MAX_CONNECTIONS),
+            Math.min(settings.get(NodeSettings.MAX_REQUEST_SIZE), maxInFlightBytes / 2),
+            maxInFlightBytes,
+            settings.get(NodeSettings.MAX_CALLS_PER_CONNECTION));
+    return startServer(
+        NodeSettings.CLIENT_ADDRESS,
+        RpcServer.builder(loops, signer::verifyToken)
+            .setLimits(limits)
+            .addService(RpcService.CLIENT, Request.parser(), handler));
+  }
+
+  @CanIgnoreReturnValue
+  private RpcServer startServer(Setting<HostAndPort> addressSetting, RpcServer.Builder builder)
+      throws IOException {
+    HostAndPort address = settings.get(addressSetting);
+    return builder.setTls(TlsSettings.createServerContext(settings, address)).start(address);
+  }
+
+  private void stop() {
+    try {
+      resources.close();
+      LOG.info("Stopped");
+    } catch (IOException e) {
+      LOG.error("Cannot stop cleanly", e);
+    }
+  }
+}

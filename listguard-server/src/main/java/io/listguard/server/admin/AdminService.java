@@ -1,0 +1,65 @@
+package io.listguard.server.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.GroupChecksums;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.replication.ReplicaHost;
+import io.listguard.server.rpc.PeerChannels;
+import io.listguard.server.rpc.RequestHandler;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the requests of admin.proto. */
+public record AdminService(
+    int nodeId,
+    PeerChannels peers,
+    ReplicaHost replicas,
+    NodeMonitor monitor,
+    StatusCollector status,
+    TokenRegistry tokens) {
+
+  /** Returns a handler that passes all other requests to {@code next}. */
+  public RequestHandler createHandler(RequestHandler next) {
+    return (principal, request) ->
+        request.message().hasAdmin()
+            ? runOperation(request.message().getAdmin())
+                .thenApply(result -> RpcMessage.of(Response.newBuilder().setAdmin(result).build()))
+            : next.handle(principal, request);
+  }
+
+  private CompletableFuture<AdminResponse.Builder> runOperation(AdminRequest request) {
+    var response = AdminResponse.newBuilder();
+    return switch (request.getOperationCase()) {
+      case GET_CLUSTER_STATUS -> status.getClusterStatus().thenApply(response::setClusterStatus);
+      case GET_NODE_STATUS -> completedFuture(response.setNodeStatus(monitor.getStatus()));
+      case CREATE_TOKEN ->
+          tokens.createToken(request.getCreateToken()).thenApply(response::setToken);
+      case REVOKE_TOKEN_ID ->
+          tokens.revokeToken(request.getRevokeTokenId()).thenApply(response::setTokens);
+      case LIST_TOKENS -> tokens.readTokens().thenApply(response::setTokens);
+      case CONFIRM_DISK_NODE_ID ->
+          request.getConfirmDiskNodeId() == nodeId
+              ? CompletableFuture.supplyAsync(replicas::confirmDisk)
+                  .thenApply(response::setConfirmedReplicaCount)
+              : peers
+                  .sendAdmin(request.getConfirmDiskNodeId(), request)
+                  .thenApply(response::mergeFrom);
+      case COMPARE_REPLICAS_GROUP_ID ->
+          replicas
+              .compareReplicas(request.getCompareReplicasGroupId())
+              .thenApply(
+                  result ->
+                      response.setGroupChecksums(
+                          GroupChecksums.newBuilder()
+                              .setLogIndex(result.getLogIndex())
+                              .putAllChecksumsByNode(result.getChecksumsByNodeMap())));
+      case OPERATION_NOT_SET ->
+          throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown admin operation");
+    };
+  }
+}

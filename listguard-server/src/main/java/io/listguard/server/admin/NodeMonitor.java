@@ -1,0 +1,94 @@
+package io.listguard.server.admin;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.net.HostAndPort;
+import io.listguard.common.ValueType;
+import io.listguard.protocol.rpc.RpcServer;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.server.replication.ReplicaHost;
+import io.listguard.server.replication.ReplicaStatus;
+import io.listguard.server.transaction.TransactionService;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+
+/** Describes this node, as a status message and as metrics. It reads only local memory. */
+public final class NodeMonitor {
+  private final HostAndPort clientAddress;
+  private final ReplicaHost replicas;
+  private final TransactionService transactions;
+  private final HotDirectories hotDirectories;
+  private final MeterRegistry metrics;
+  private volatile IntSupplier connectionCount = () -> 0;
+
+  public NodeMonitor(
+      HostAndPort clientAddress,
+      ReplicaHost replicas,
+      TransactionService transactions,
+      HotDirectories hotDirectories,
+      MeterRegistry metrics) {
+    this.clientAddress = clientAddress;
+    this.replicas = replicas;
+    this.transactions = transactions;
+    this.hotDirectories = hotDirectories;
+    this.metrics = metrics;
+  }
+
+  public void registerMetrics(RpcServer clientServer, Path dataDirectory) {
+    connectionCount = clientServer::getConnectionCount;
+    Gauge.builder("listguard.connections", clientServer::getConnectionCount).register(metrics);
+    Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new DiskSpaceMetrics(dataDirectory.toFile()))
+        .forEach(binder -> binder.bindTo(metrics));
+  }
+
+  private long countLeaderlessGroups() {
+    return replicas.getStatus().stream().filter(replica -> replica.leaderId().isEmpty()).count();
+  }
+
+  NodeStatus getStatus() {
+    var status =
+        NodeStatus.newBuilder()
+            .setClientAddress(clientAddress.toString())
+            .setUptimeSeconds(ManagementFactory.getRuntimeMXBean().getUptime() / 1000)
+            .setConnectionCount(connectionCount.getAsInt())
+            .addAllHotDirectories(hotDirectories.getReport());
+    List<ReplicaStatus> groups = replicas.getStatus();
+    groups.forEach(replica -> addReplica(status, replica));
+    groups.stream()
+        .filter(replica -> !replica.waitReason().isEmpty())
+        .collect(groupingBy(ReplicaStatus::waitReason, TreeMap::new, counting()))
+        .forEach((reason, count) -> status.addWarnings(count + " replicas: " + reason));
+    return status.build();
+  }
+
+  private void addReplica(NodeStatus.Builder status, ReplicaStatus replica) {
+    int partition = replica.groupId() - 1;
+    if (replica.role() == ReplicaStatus.Role.LEADER && partition < 0) {
+      status.setLeadsSequencer(true);
+    } else if (replica.role() == ReplicaStatus.Role.LEADER) {
+      status.addLedPartitions(partition);
+    }
+    status
+        .addGroupsBuilder()
+        .setGroupId(replica.groupId())
+        .setRole(ValueType.formatConstant(replica.role()))
+        .setTerm(replica.term())
+        .setAppliedIndex(replica.appliedIndex())
+        .setWriteCount(partition < 0 ? 0 : transactions.getWriteCount(partition));
+  }
+}
