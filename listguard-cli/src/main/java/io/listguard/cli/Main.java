@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       TokenCommand.class,
       ProcessCommand.Server.class,
+      ProcessCommand.Simulator.class,
       ClasspathCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class

@@ -22,6 +22,14 @@ abstract class ProcessCommand implements Callable<Integer> {
     return 0;
   }
 
+  @Command(name = "simulator", description = "Run a node of the simulated store in the foreground.")
+  static final class Simulator extends ProcessCommand {
+    @Override
+    void runMain(String... arguments) throws Exception {
+      io.listguard.simulator.Simulator.main(arguments);
+    }
+  }
+
   @Command(name = "server", description = "Run an index node in the foreground.")
   static final class Server extends ProcessCommand {
     @Override

@@ -61,7 +61,7 @@ final class ClientFiles {
     return ImmutableMap.copyOf(variables);
   }
 
-  private static String getScheme(Settings settings) {
+  static String getScheme(Settings settings) {
     return settings.get(TlsSettings.CERTIFICATE).isPresent() ? "https://" : "http://";
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Consecutive free loopback ports. Holding the last one keeps other launchers off the range. */
-final class PortRange implements Closeable {
+public final class PortRange implements Closeable {
   static final int SIZE = 200;
 
   // Below the ephemeral ports, which outgoing connections could take while a process is down.
@@ -22,7 +22,7 @@ final class PortRange implements Closeable {
     this.reservation = reservation;
   }
 
-  static PortRange reserveFreeRange() throws IOException {
+  public static PortRange reserveFreeRange() throws IOException {
     int offset = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
     for (int i = 0; i < RANGE_COUNT; i++) {
       int basePort = FIRST_PORT + (offset + i) % RANGE_COUNT * SIZE;
@@ -41,7 +41,7 @@ final class PortRange implements Closeable {
     throw new BindException("No " + SIZE + " consecutive loopback ports are free");
   }
 
-  static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     try {
       bindPort(port).close();
       return true;
@@ -54,7 +54,7 @@ final class PortRange implements Closeable {
     return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
   }
 
-  int getBasePort() {
+  public int getBasePort() {
     return reservation.getLocalPort() - SIZE + 1;
   }
 

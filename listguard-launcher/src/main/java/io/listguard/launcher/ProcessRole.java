@@ -4,14 +4,17 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
+import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import io.listguard.simulator.SimulatorSettings;
+import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import javax.net.ssl.HttpsURLConnection;
 
 /** The kinds of process in a cluster. Each depends on those before it. */
 public enum ProcessRole {
@@ -72,7 +75,7 @@ public enum ProcessRole {
   boolean isReady(Settings settings) {
     try {
       if (this == INDEX) {
-        return getHttpStatus("http://" + settings.get(NodeSettings.HTTP_ADDRESS) + "/ready") == 200;
+        return queryReadiness(settings) == HttpURLConnection.HTTP_OK;
       }
       HostAndPort address = getListenAddresses(settings).get(0);
       new Socket(address.getHost(), address.getPort()).close();
@@ -82,8 +85,14 @@ public enum ProcessRole {
     }
   }
 
-  private static int getHttpStatus(String url) throws IOException {
+  private static int queryReadiness(Settings settings) throws IOException {
+    String url =
+        ClientFiles.getScheme(settings) + settings.get(NodeSettings.HTTP_ADDRESS) + "/ready";
     var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure
+        && TlsSettings.createClientContext(settings) instanceof JdkSslContext tls) {
+      secure.setSSLSocketFactory(tls.context().getSocketFactory());
+    }
     connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
     try {
       return connection.getResponseCode();

@@ -1,0 +1,158 @@
+package io.listguard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the unpacked tarball's script through a symbolic link, from a shell in the C locale. */
+class CommandLineIT {
+  private static final String CLUSTER = "it's a <cluster>";
+  private static final String PREAMBLE =
+      """
+      set -e
+      export LC_ALL=C PATH="$PWD/links:$PATH"
+      cluster="%s"
+      if [ -f "$cluster/cluster.env" ]; then . "$cluster/cluster.env"; fi
+      """
+          .formatted(CLUSTER);
+
+  @TempDir static Path directory;
+  private static PortRange ports;
+
+  private record Result(int status, String output, String errors) {}
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    ports = PortRange.reserveFreeRange();
+    Files.createSymbolicLink(directory.resolve("target"), Path.of("target").toAbsolutePath());
+    readOutput(
+        """
+        tar xzf target/listguard-*.tar.gz
+        mkdir links
+        ln -s "$PWD"/listguard-*/bin/listguard links/
+        listguard cluster start --directory "$cluster" --base-port %d --max-lag 2s \
+          --store-nodes 1 --set cluster.partitions=2
+        """
+            .formatted(ports.getBasePort()));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try (LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER))) {
+      readOutput("listguard cluster stop --directory \"$cluster\"");
+      assertThat(PortRange.isFree(ports.getBasePort())).isTrue();
+    } finally {
+      ports.close();
+    }
+  }
+
+  private static Result runScript(String script) throws IOException {
+    Files.writeString(directory.resolve("script"), PREAMBLE + script);
+    Path output = directory.resolve("output");
+    Path errors = directory.resolve("errors");
+    Process shell =
+        new ProcessBuilder("bash", "script")
+            .directory(directory.toFile())
+            .redirectOutput(output.toFile())
+            .redirectError(errors.toFile())
+            .start();
+    return new Result(
+        shell.onExit().join().exitValue(), Files.readString(output), Files.readString(errors));
+  }
+
+  private static String readOutput(String script) throws IOException {
+    Result result = runScript(script);
+    assertThat(result.status).as(result.toString()).isZero();
+    return result.output;
+  }
+
+  private static JsonNode readJson(String script) throws IOException {
+    return new ObjectMapper().readTree(readOutput(script));
+  }
+
+  private static void assertFailure(String script, int status, String message) throws IOException {
+    Result result = runScript(script);
+    assertThat(result.errors).contains(message).doesNotContain("\tat ");
+    assertThat(result.status).isEqualTo(status);
+  }
+
+  @Test
+  void writesCommitsListsReadsAndDeletesUnusualNames() throws IOException {
+    assertThat(
+            readOutput(
+                """
+                echo old | listguard put - '/job/_temporary/é 😀%2F+=<&>'
+                echo new | listguard put -f - '/job/_temporary/é 😀%2F+=<&>'
+                listguard mv /job/_temporary /job/day=1
+                listguard ls -R /job
+                listguard cat '/job/day=1/é 😀%2F+=<&>'
+                """))
+        .isEqualTo("/job/day=1/\n/job/day=1/é 😀%2F+=<&>\nnew\n");
+    assertFailure("listguard rm /job/day=1", 1, "/job/day=1");
+    assertThat(readJson("listguard rm -r /job/day=1; listguard ls --json /job")).isEmpty();
+  }
+
+  @Test
+  void copiesATreeInBothDirections() throws IOException {
+    JsonNode usage =
+        readJson(
+            """
+            mkdir -p @tree/empty @tree/ü
+            head -c 20000000 /dev/urandom > @tree/ü/large
+            for i in $(seq 40); do printf x > @tree/$i; done
+            listguard put @tree /tree
+            listguard get /tree copy
+            diff -r @tree copy
+            listguard du --json /tree
+            """);
+
+    assertThat(usage.get("byte_count").asLong()).isEqualTo(20_000_040);
+    assertThat(usage.get("file_count").asLong()).isEqualTo(41);
+    assertFailure("echo other | listguard put - /tree/1", 1, "/tree/1");
+    assertThat(readJson("listguard stat --json /tree/1").get("length").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void anUnreadableSourceCreatesNoFile() throws IOException {
+    assertFailure("listguard put - /unreadable < links", 1, "directory");
+    assertFailure("listguard stat /unreadable", 1, "/unreadable");
+  }
+
+  @Test
+  void reportsWrongUsage() throws IOException {
+    assertFailure("listguard mv /a", 2, "DESTINATION");
+    assertFailure(
+        "listguard cluster start --directory \"$cluster\" --set store.lag-bund=1s",
+        2,
+        "store.lag-bund: unknown setting; the closest is store.lag-bound");
+  }
+
+  @Test
+  void printsTheHadoopJarAndACompletionScript() throws IOException {
+    assertThat(Path.of(readOutput("listguard classpath").strip())).isNotEmptyFile();
+    assertThat(readOutput("source <(listguard completion); complete -p")).contains("listguard");
+  }
+
+  @Test
+  void statusFailsWithoutAQuorumAndStartRestartsOnlyTheDeadNodes() throws IOException {
+    String survivorPid = readOutput("cat \"$cluster\"/index-0/pid");
+    assertFailure("kill -9 $(cat \"$cluster\"/index-[12]/pid); listguard status", 1, "unavailable");
+
+    JsonNode status =
+        readJson("listguard cluster start --directory \"$cluster\" >&2; listguard status --json");
+
+    assertThat(status.get("available").asBoolean()).isTrue();
+    assertThat(status.get("partition_count").asInt()).isEqualTo(2);
+    assertThat(readOutput("cat \"$cluster\"/index-0/pid")).isEqualTo(survivorPid);
+  }
+}
