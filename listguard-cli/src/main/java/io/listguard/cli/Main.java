@@ -3,6 +3,7 @@ package io.listguard.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.common.ValueType;
+import io.listguard.verification.VerifyCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       TokenCommand.class,
       ProcessCommand.Server.class,
       ProcessCommand.Simulator.class,
+      VerifyCommand.class,
       ClasspathCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class

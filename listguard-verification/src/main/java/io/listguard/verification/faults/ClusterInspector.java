@@ -1,0 +1,137 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.protobuf.TextFormat;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.common.SystemScheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.ClusterStatus;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.verification.history.BucketChecker;
+import io.listguard.verification.history.Violation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** An operator's view of a cluster: its status, its backlog and direct access to its bucket. */
+public final class ClusterInspector implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MIN_REPLICA_COUNT = 3;
+
+  private final SystemScheduler scheduler = new SystemScheduler("inspector", 1);
+  private final ListGuardClient client;
+  private final ObjectStore store;
+
+  /** {@code environment} has the variables of {@code cluster.env}. */
+  public ClusterInspector(Map<String, String> environment) {
+    client = ListGuardClient.builder().environment(environment).timeout(REQUEST_TIMEOUT).build();
+    store =
+        new RetryingObjectStore(
+            new S3ObjectStore(S3Config.fromEnvironment(environment)), scheduler, REQUEST_TIMEOUT);
+  }
+
+  /** Returns a client whose timeout outlasts a failover on a slow machine. */
+  public ListGuardClient getClient() {
+    return client;
+  }
+
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  /** Writes the natural key of {@code path}, bypassing ListGuard. */
+  public void putObject(String path, byte[] bytes) {
+    store.putObject(path.substring(1), ByteBuffer.wrap(bytes), ObjectMetadata.EMPTY, null).join();
+  }
+
+  public List<ObjectSummary> listObjects(String prefix) {
+    List<ObjectSummary> objects = new ArrayList<>();
+    String token = null;
+    do {
+      ListPage page =
+          store.listObjects(ListRequest.ofPrefix(prefix).withContinuationToken(token)).join();
+      objects.addAll(page.objects());
+      token = page.nextContinuationToken();
+    } while (token != null);
+    return objects;
+  }
+
+  public ClusterStatus getStatus() throws ListGuardException {
+    var request = AdminRequest.newBuilder().setGetClusterStatus(true).build();
+    return client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
+  }
+
+  public Explanation explainPath(String path) throws ListGuardException {
+    return sendOverlay(OverlayRequest.newBuilder().setExplain(path)).getExplanation();
+  }
+
+  public OverlayResponse sendOverlay(OverlayRequest.Builder request) throws ListGuardException {
+    return client.sendOverlay(request.build(), REQUEST_TIMEOUT);
+  }
+
+  /** Waits until the index reports that {@code directory} has converged, then checks the bucket. */
+  public Optional<Violation> checkConvergence(String directory, Duration timeout)
+      throws ListGuardException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Backlog backlog =
+          sendOverlay(OverlayRequest.newBuilder().setGetBacklog(directory)).getBacklog();
+      if (backlog.getConverged()) {
+        String prefix = NamespacePath.parse(directory).toPrefix();
+        return BucketChecker.checkObjects(
+            prefix, client.list(directory, ListOptions.RECURSIVE.withEtags()), listObjects(prefix));
+      }
+      if (System.nanoTime() > deadlineNanos) {
+        return Optional.of(
+            new Violation(
+                Violation.Kind.BUCKET_NOT_CONVERGED,
+                "The backlog after " + timeout + " is " + TextFormat.shortDebugString(backlog)));
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /** Checks that every Raft group has all of its replicas, with equal rows at one log index. */
+  public Optional<Violation> checkReplicas() throws ListGuardException {
+    int groupCount = getStatus().getPartitionCount() + 1;
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      var request = AdminRequest.newBuilder().setCompareReplicasGroupId(groupId).build();
+      Map<Integer, Long> checksums =
+          client.sendAdmin(request, REQUEST_TIMEOUT).getGroupChecksums().getChecksumsByNodeMap();
+      if (checksums.size() < MIN_REPLICA_COUNT || Set.copyOf(checksums.values()).size() > 1) {
+        return Optional.of(
+            new Violation(
+                Violation.Kind.REPLICAS_DIFFER,
+                "The checksums of group " + groupId + " by node are " + checksums));
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    store.close();
+    scheduler.close();
+  }
+}

@@ -1,0 +1,147 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+
+import com.google.common.io.MoreFiles;
+import io.listguard.launcher.ClusterProcess;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Changes what a node finds on its disk when it restarts. */
+final class DiskFaults {
+  private static final int MAX_DAMAGED_BYTES = 200;
+
+  private DiskFaults() {}
+
+  /** Stands for the host's shared memory, which holds the node's high-water mark. */
+  static Path getMarkDirectory(ClusterProcess node) {
+    return node.getDirectory().resolve("marks");
+  }
+
+  static void rebootNode(FaultContext context) throws IOException {
+    context.getTarget().kill();
+    clearDirectory(getMarkDirectory(context.getTarget()));
+    context.holdFault();
+  }
+
+  static void rebootAllNodes(FaultContext context) throws IOException {
+    ProcessFaults.killProcesses(context.nodes());
+    for (ClusterProcess node : context.nodes()) {
+      clearDirectory(getMarkDirectory(node));
+    }
+  }
+
+  static void eraseDisk(FaultContext context) throws IOException {
+    ClusterProcess node = context.getTarget();
+    node.kill();
+    clearDirectory(node.getDataDirectory());
+    if (context.random().nextBoolean()) {
+      clearDirectory(getMarkDirectory(node));
+    }
+  }
+
+  static void restoreOldDisk(FaultContext context) throws IOException {
+    saveDisk(context);
+    context.holdFault();
+    restoreSavedDisk(context);
+  }
+
+  static void crashDuringRecovery(FaultContext context) throws IOException {
+    eraseDisk(context);
+    context.startUntilListening(List.of(context.getTarget()));
+    context.sleepUpToMillis(1500);
+    context.getTarget().kill();
+  }
+
+  /**
+   * One node misses some writes, the target forgets them, and every node that has them is down. The
+   * two that run are a majority of three, and must not serve.
+   */
+  static void formStaleMajority(FaultContext context) throws IOException {
+    boolean oldDisk = context.random().nextBoolean();
+    if (oldDisk) {
+      saveDisk(context);
+    }
+    ClusterProcess lagging = context.getOthers().get(0);
+    lagging.kill();
+    context.getTarget().awaitReady();
+    context.holdFault();
+    ProcessFaults.killProcesses(context.nodes());
+    if (oldDisk) {
+      restoreSavedDisk(context);
+    } else {
+      eraseDisk(context);
+    }
+    context.startUntilListening(List.of(context.getTarget(), lagging));
+    context.holdOutage();
+  }
+
+  /** Replaces the end of the newest log file with random bytes of another length. */
+  static void tearLogTail(FaultContext context) throws IOException {
+    context.getTarget().kill();
+    List<Path> logFiles = listNonEmptyFiles(context.getTarget().getDataDirectory().resolve("log"));
+    try (var file = new RandomAccessFile(logFiles.get(logFiles.size() - 1).toFile(), "rw")) {
+      file.setLength(Math.max(0, file.length() - context.random().nextInt(MAX_DAMAGED_BYTES)));
+      writeRandomBytes(context, file, file.length());
+    }
+  }
+
+  /** The node runs on the corrupt file or stops. Then its disk is replaced, as documented. */
+  static void corruptFile(FaultContext context) throws IOException {
+    ClusterProcess node = context.getTarget();
+    node.kill();
+    Path path = context.pickElement(listNonEmptyFiles(node.getDataDirectory()));
+    context.findings().logEvent("corrupting " + path);
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      writeRandomBytes(context, file, context.random().nextLong(file.length()));
+    }
+    context.startUntilListening(List.of(node));
+    context.holdFault();
+    eraseDisk(context);
+  }
+
+  private static void writeRandomBytes(FaultContext context, RandomAccessFile file, long offset)
+      throws IOException {
+    byte[] bytes = new byte[context.random().nextInt(1, MAX_DAMAGED_BYTES)];
+    context.random().nextBytes(bytes);
+    file.seek(offset);
+    file.write(bytes);
+  }
+
+  private static void saveDisk(FaultContext context) throws IOException {
+    ClusterProcess node = context.getTarget();
+    node.kill();
+    ProcessFaults.runCommand(
+        "cp", "-a", node.getDataDirectory().toString(), getSavedDisk(node).toString());
+    node.start();
+    node.awaitReady();
+  }
+
+  private static void restoreSavedDisk(FaultContext context) throws IOException {
+    eraseDisk(context);
+    Files.delete(context.getTarget().getDataDirectory());
+    Files.move(getSavedDisk(context.getTarget()), context.getTarget().getDataDirectory());
+  }
+
+  private static Path getSavedDisk(ClusterProcess node) {
+    return node.getDirectory().resolve("saved-data");
+  }
+
+  private static List<Path> listNonEmptyFiles(Path directory) throws IOException {
+    try (Stream<Path> files =
+        Files.find(
+            directory,
+            Integer.MAX_VALUE,
+            (path, attributes) -> attributes.isRegularFile() && attributes.size() > 0)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private static void clearDirectory(Path directory) throws IOException {
+    MoreFiles.deleteDirectoryContents(directory, ALLOW_INSECURE);
+  }
+}

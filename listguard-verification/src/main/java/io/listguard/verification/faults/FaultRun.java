@@ -1,0 +1,106 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.base.Splitter;
+import io.listguard.client.ClientBuilder;
+import io.listguard.client.ListGuardClient;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.UploadPage.PendingUpload;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.verification.history.PruningChecker.Prune;
+import io.listguard.verification.history.Violation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Runs the workload while faults are injected, then checks the histories and the final state. */
+final class FaultRun implements AutoCloseable {
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CONVERGENCE_LAG_BOUNDS = 30;
+  private static final Duration PINNED_CLIENT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
+  private static final int FAILOVER_CLIENTS_PER_NODE = 8;
+
+  /** Injects one round of faults, and returns when they have been removed. */
+  interface FaultSource {
+    void runRound(RunDirectory directory) throws IOException;
+  }
+
+  private final List<ListGuardClient> clients = new ArrayList<>();
+  private final ClusterInspector inspector;
+  private final ObjectStore clientStore;
+  private final Findings findings;
+  private final PruningProbe probe;
+
+  FaultRun(Map<String, String> environment, Findings findings) {
+    this.findings = findings;
+    inspector = new ClusterInspector(environment);
+    probe = new PruningProbe(inspector, findings);
+    clientStore = new S3ObjectStore(S3Config.fromEnvironment(environment));
+    String endpoints = Objects.requireNonNull(environment.get("LISTGUARD_ENDPOINTS"));
+    for (String endpoint : Splitter.on(',').split(endpoints)) {
+      ClientBuilder builder =
+          ListGuardClient.builder()
+              .environment(environment)
+              .store(clientStore)
+              .storeTimeout(STORE_TIMEOUT);
+      for (int i = 0; i < FAILOVER_CLIENTS_PER_NODE; i++) {
+        clients.add(builder.build());
+      }
+      // This client keeps asking a stale node, and its short timeout leaves outcomes unknown.
+      clients.add(builder.endpoints(endpoint).timeout(PINNED_CLIENT_TIMEOUT).build());
+    }
+  }
+
+  void runWorkload(int workerCount, Duration duration, FaultSource faults) throws IOException {
+    Duration lagBound = Duration.ofMillis(inspector.getStatus().getLagBoundMillis());
+    // This assumes that the store's longest request is at most a second above its lag bound.
+    Duration directWriteDelay = lagBound.multipliedBy(2).plusSeconds(1);
+    var directory = new RunDirectory(clients, inspector, directWriteDelay, findings);
+    var workload = new Workload(directory, findings, lagBound);
+    workload.startWorkers(workerCount, probe);
+    try {
+      long deadlineNanos = System.nanoTime() + duration.toNanos();
+      while (System.nanoTime() < deadlineNanos && findings.getViolations().isEmpty()) {
+        sleepUninterruptibly(ROUND_INTERVAL);
+        faults.runRound(directory);
+        inspector.checkReplicas().ifPresent(findings::addViolation);
+      }
+      workload.stopWorkers();
+      findings.logEvent("waiting for the bucket to converge");
+      checkBucket(CONVERGENCE_TIMEOUT.plus(lagBound.multipliedBy(CONVERGENCE_LAG_BOUNDS)));
+      findings.logEvent("reading every remaining file");
+      workload.readBackSubtrees(workerCount);
+      directory.checkAbsentNames();
+      inspector.checkReplicas().ifPresent(findings::addViolation);
+    } finally {
+      workload.checkRemainingSubtrees();
+    }
+  }
+
+  List<Prune> getPrunes() {
+    return probe.getPrunes();
+  }
+
+  private void checkBucket(Duration timeout) throws IOException {
+    inspector.checkConvergence("/", timeout).ifPresent(findings::addViolation);
+    List<PendingUpload> uploads = inspector.getStore().listUploads("", null).join().uploads();
+    if (!uploads.isEmpty()) {
+      findings.addViolation(
+          new Violation(Violation.Kind.BUCKET_NOT_CONVERGED, "Unfinished uploads: " + uploads));
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(ListGuardClient::close);
+    clientStore.close();
+    inspector.close();
+  }
+}

@@ -1,0 +1,144 @@
+package io.listguard.verification.faults;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.listguard.verification.history.AvailabilityChecker;
+import io.listguard.verification.history.AvailabilityChecker.Outage;
+import io.listguard.verification.history.LinearizabilityChecker;
+import io.listguard.verification.history.Operation;
+import io.listguard.verification.history.Result;
+import io.listguard.verification.history.Violation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** Checks finished histories, and collects the events, counts and violations of a run. */
+final class Findings {
+  static final String CHECKED_OPERATION_COUNT = "checked_operation_count";
+  static final String FAULT_COUNT = "fault_count";
+  static final String OBSERVED_PRUNE_COUNT = "observed_prune_count";
+
+  private static final int MAX_EVENT_CHARS = 1000;
+
+  private final Path outputDirectory;
+  private final PrintWriter progress;
+  private final List<Violation> violations = new CopyOnWriteArrayList<>();
+  private final List<Outage> outages = new CopyOnWriteArrayList<>();
+  private final SortedMap<String, Long> counts = new ConcurrentSkipListMap<>();
+
+  Findings(Path outputDirectory, PrintWriter progress) {
+    this.outputDirectory = outputDirectory;
+    this.progress = progress;
+  }
+
+  /** Checks the history of {@code subtree}, and saves it if a check fails. */
+  void checkSubtree(Subtree subtree) {
+    List<Operation> operations = subtree.history().getOperations();
+    operations.stream()
+        .filter(operation -> operation.clientId() >= 0)
+        .forEach(this::countOperation);
+    List<Violation> found =
+        Stream.of(
+                LinearizabilityChecker.checkHistory(operations),
+                AvailabilityChecker.checkRefusals(operations, outages),
+                AvailabilityChecker.checkDurations(operations, Subtree.CALL_TIMEOUT))
+            .flatMap(Optional::stream)
+            .toList();
+    if (!found.isEmpty()) {
+      appendLines(
+          "history" + subtree.path().replace('/', '-') + ".txt",
+          Lists.transform(operations, Operation::toString));
+      found.forEach(this::addViolation);
+    }
+  }
+
+  private void countOperation(Operation operation) {
+    Result result = operation.result();
+    if (result instanceof Result.Refused refused) {
+      incrementCount("refused_" + refused.code().name().toLowerCase(Locale.ROOT) + "_count");
+    } else {
+      incrementCount(result.isAnswer() ? CHECKED_OPERATION_COUNT : "unknown_outcome_count");
+    }
+    if (result instanceof Result.Applied) {
+      incrementCount("checked_mutation_count");
+    } else if (result instanceof Result.Listed) {
+      incrementCount("checked_listing_count");
+    }
+    if (outages.stream().anyMatch(outage -> outage.containsTime(operation.startNanos()))) {
+      incrementCount("started_without_quorum_count");
+    }
+  }
+
+  void addViolation(Violation violation) {
+    violations.add(violation);
+    logEvent("VIOLATION " + violation);
+  }
+
+  void recordFault(String description) {
+    incrementCount(FAULT_COUNT);
+    logEvent("fault " + description);
+  }
+
+  /** Fails the run if it did too little to prove anything. */
+  void requireCount(String name, long minimum) {
+    long count = counts.computeIfAbsent(name, unused -> 0L);
+    if (count < minimum) {
+      addViolation(
+          new Violation(
+              Violation.Kind.INCONCLUSIVE,
+              name + " is " + count + ", expected at least " + minimum));
+    }
+  }
+
+  void addOutage(Outage outage) {
+    outages.add(outage);
+  }
+
+  void incrementCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+
+  /** Logs with the wall clock of the nodes' logs and the monotonic clock of the histories. */
+  synchronized void logEvent(String event) {
+    String line =
+        "%1$tT.%1$tL %2$s"
+            .formatted(
+                LocalTime.now(ZoneId.systemDefault()),
+                Ascii.truncate(event, MAX_EVENT_CHARS, "..."));
+    progress.println(line);
+    progress.flush();
+    appendLines("events.log", List.of(System.nanoTime() + " " + line));
+  }
+
+  List<Violation> getViolations() {
+    return violations;
+  }
+
+  SortedMap<String, Long> getCounts() {
+    return counts;
+  }
+
+  private void appendLines(String fileName, List<String> lines) {
+    try {
+      Files.write(
+          outputDirectory.resolve(fileName),
+          lines,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

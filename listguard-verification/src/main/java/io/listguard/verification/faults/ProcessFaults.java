@@ -1,0 +1,67 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.listguard.launcher.ClusterProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Crashes, restarts and pauses of index nodes. */
+final class ProcessFaults {
+  private ProcessFaults() {}
+
+  static void killNode(FaultContext context) throws IOException {
+    context.getTarget().kill();
+    context.holdFault();
+  }
+
+  static void stopNode(FaultContext context) throws IOException {
+    context.getTarget().stop();
+    context.holdFault();
+  }
+
+  static void killMajority(FaultContext context) throws IOException {
+    killProcesses(context.getOthers());
+    context.holdOutage();
+  }
+
+  static void killAllNodes(FaultContext context) throws IOException {
+    killProcesses(context.nodes());
+  }
+
+  static void pauseNode(FaultContext context) throws IOException {
+    pauseTarget(context, context.pickDuration());
+  }
+
+  static void pauseNodePastLeases(FaultContext context) throws IOException {
+    pauseTarget(context, context.getLongestLease().plus(context.pickDuration()));
+  }
+
+  private static void pauseTarget(FaultContext context, Duration duration) throws IOException {
+    context.getTarget().pause();
+    sleepUninterruptibly(duration);
+    context.getTarget().resume();
+  }
+
+  /** Signals all of {@code processes} before it waits for any. */
+  static void killProcesses(List<ClusterProcess> processes) throws IOException {
+    processes.forEach(process -> process.findHandle().ifPresent(ProcessHandle::destroyForcibly));
+    for (ClusterProcess process : processes) {
+      process.kill();
+    }
+  }
+
+  /** Runs {@code command} to its end. Its standard output is discarded. */
+  static void runCommand(String... command) throws IOException {
+    Process process =
+        new ProcessBuilder(command)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    int exitStatus = process.onExit().join().exitValue();
+    if (exitStatus != 0) {
+      throw new IOException("'" + String.join(" ", command) + "' exited with " + exitStatus);
+    }
+  }
+}

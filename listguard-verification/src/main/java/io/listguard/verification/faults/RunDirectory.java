@@ -1,0 +1,123 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Content;
+import io.listguard.verification.history.History;
+import io.listguard.verification.history.ListedEntry;
+import io.listguard.verification.history.Result;
+import io.listguard.verification.history.Violation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The parent of a run's subtrees. It starts in the store alone, so its listings are merged, and
+ * only tombstones hide a deleted subtree. Its names are never reused.
+ */
+final class RunDirectory {
+  /** Names that {@code RandomCalls} also uses. Only the empty directory gets a marker object. */
+  private static final List<String> STORE_ONLY_ENTRIES =
+      List.of("a/", "a/a/", "a/a/a", "a/a/a.b", "a/a.b", "a.b", "c/");
+
+  private final String path = "/faults-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private final AtomicInteger nextName = new AtomicInteger();
+  private final Map<String, Long> absentSinceNanos = new ConcurrentHashMap<>();
+  private final List<ListGuardClient> clients;
+  private final ClusterInspector inspector;
+  private final Duration directWriteDelay;
+  private final Findings findings;
+
+  /** {@code directWriteDelay} after a PUT, every attempt of it is visible or has failed. */
+  RunDirectory(
+      List<ListGuardClient> clients,
+      ClusterInspector inspector,
+      Duration directWriteDelay,
+      Findings findings) {
+    this.clients = clients;
+    this.inspector = inspector;
+    this.directWriteDelay = directWriteDelay;
+    this.findings = findings;
+    inspector.putObject(path + "/", new byte[0]);
+    sleepUninterruptibly(directWriteDelay);
+  }
+
+  String allocatePath() {
+    return path + "/" + nextName.getAndIncrement();
+  }
+
+  /** Abandons a name whose mkdir is not acknowledged, because that may still apply at any time. */
+  Subtree createAuthoritativeSubtree() {
+    long deadlineNanos = System.nanoTime() + Subtree.ANSWER_TIMEOUT.toNanos();
+    while (System.nanoTime() < deadlineNanos) {
+      Subtree subtree = startSubtree();
+      if (subtree.executeCall(new Call.CreateDirectory(subtree.path())) instanceof Result.Applied) {
+        return subtree;
+      }
+      findings.checkSubtree(subtree);
+    }
+    throw new IllegalStateException("No mkdir succeeded for " + Subtree.ANSWER_TIMEOUT);
+  }
+
+  /** Writes objects directly to the store, and waits until the store must show them. */
+  Subtree createStoreOnlySubtree() {
+    Subtree subtree = startSubtree();
+    subtree.history().addExisting(new Call.CreateDirectory(subtree.path()));
+    int length = 1000;
+    for (String name : STORE_ONLY_ENTRIES) {
+      String entryPath = resolveName(subtree.path(), name);
+      if (name.endsWith("/")) {
+        subtree.history().addExisting(new Call.CreateDirectory(entryPath));
+      } else {
+        var content = new Content(ThreadLocalRandom.current().nextLong(), length++);
+        inspector.putObject(entryPath, content.toBytes());
+        subtree.history().addExisting(new Call.Put(entryPath, content, false));
+      }
+    }
+    inspector.putObject(subtree.path() + "/c/", new byte[0]);
+    sleepUninterruptibly(directWriteDelay);
+    return subtree;
+  }
+
+  /** From now on, {@link #checkAbsentNames} reports a listing that shows {@code childPath}. */
+  void expectAbsent(String childPath) {
+    absentSinceNanos.put(childPath, System.nanoTime());
+  }
+
+  void checkAbsentNames() {
+    long startNanos = System.nanoTime();
+    Result result =
+        new Subtree(path, new History(System::nanoTime), clients)
+            .executeCall(new Call.ListDirectory(path, false));
+    if (result instanceof Result.Rejected) {
+      findings.addViolation(new Violation(Violation.Kind.NOT_LINEARIZABLE, path + ": " + result));
+    } else if (result instanceof Result.Listed listed) {
+      findings.incrementCount("reappearance_check_count");
+      for (ListedEntry entry : listed.entries()) {
+        String childPath = resolveName(path, entry.name());
+        if (absentSinceNanos.getOrDefault(childPath, Long.MAX_VALUE) < startNanos) {
+          absentSinceNanos.remove(childPath);
+          findings.addViolation(
+              new Violation(
+                  Violation.Kind.NOT_LINEARIZABLE,
+                  childPath + " is listed, but was deleted or never closed"));
+        }
+      }
+    }
+  }
+
+  private Subtree startSubtree() {
+    var history = new History(System::nanoTime);
+    history.addExisting(new Call.CreateDirectory(path));
+    return new Subtree(allocatePath(), history, clients);
+  }
+
+  private static String resolveName(String directory, String listedName) {
+    return directory + "/" + listedName.replaceFirst("/$", "");
+  }
+}

@@ -1,0 +1,139 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Content;
+import io.listguard.verification.history.RandomCalls;
+import io.listguard.verification.history.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The concurrent calls that a subtree receives. Each scenario blocks until its calls have ended.
+ */
+final class Scenarios {
+  /** Bounds the concurrent mutations of a history, which the checker's cost is exponential in. */
+  private static final int WRITER_COUNT = 5;
+
+  private static final int READER_COUNT = 3;
+  private static final int CALLS_PER_WRITER = 100;
+  private static final List<Integer> JOB_FILE_COUNTS =
+      List.of(10, 10, 10, 10, 10, 10, 100, 100, 100, 100, 100, 1000, 1000, 3000);
+
+  private final Executor threads;
+  private final Duration lagBound;
+  private final BooleanSupplier stopRequested;
+
+  Scenarios(Executor threads, Duration lagBound, BooleanSupplier stopRequested) {
+    this.threads = threads;
+    this.lagBound = lagBound;
+    this.stopRequested = stopRequested;
+  }
+
+  /**
+   * Random calls on a few names. With a long {@code maxThinkTime} they race the reconciler and the
+   * pruner, and with a short one they race each other.
+   */
+  void runConflictingCalls(Subtree subtree, Duration maxThinkTime) {
+    var calls = new RandomCalls(subtree.path());
+    Runnable writer =
+        () -> {
+          for (int i = 0; i < CALLS_PER_WRITER && !stopRequested.getAsBoolean(); i++) {
+            // A mutation with an unknown outcome stays concurrent, so it uses up this writer.
+            if (subtree.executeCall(calls.generateCall(getRandom())) instanceof Result.Unknown) {
+              return;
+            }
+            sleepUpTo(maxThinkTime);
+          }
+        };
+    startThreads(WRITER_COUNT, writer).join();
+  }
+
+  /** The main job: write, commit by one rename and delete, with readers on both names. */
+  void runJob(Subtree subtree) {
+    int fileCount = JOB_FILE_COUNTS.get(getRandom().nextInt(JOB_FILE_COUNTS.size()));
+    String temporary = subtree.path() + "/_temporary";
+    String output = subtree.path() + "/output";
+    CompletableFuture<Void> job =
+        startThreads(1, () -> writeJob(subtree, temporary, output, fileCount));
+    Runnable reader =
+        () -> {
+          while (!job.isDone()) {
+            String directory = getRandom().nextBoolean() ? temporary : output;
+            subtree.executeCall(generateQuery(subtree.path(), directory, fileCount));
+            sleepUpTo(Duration.ofMillis(40 + fileCount / 10));
+          }
+        };
+    CompletableFuture.allOf(job, startThreads(READER_COUNT, reader)).join();
+  }
+
+  private void writeJob(Subtree subtree, String temporary, String output, int fileCount) {
+    subtree.executeUntilAnswered(new Call.CreateDirectory(temporary));
+    // The other writers keep creating files during the commit, as straggling tasks do.
+    executeCalls(
+        subtree,
+        fileCount + 2 * WRITER_COUNT,
+        index ->
+            index == fileCount
+                ? new Call.Rename(temporary, output, false)
+                : new Call.Put(
+                    formatFilePath(temporary, index),
+                    new Content(getRandom().nextLong(), 1 + index),
+                    false));
+    // Some jobs are deleted before the reconciler copies them, some during it and some after.
+    sleepUpTo(lagBound.multipliedBy(10));
+    executeCalls(
+        subtree, fileCount / 2, index -> new Call.Delete(formatFilePath(output, index), false));
+  }
+
+  private void executeCalls(Subtree subtree, int callCount, IntFunction<Call> calls) {
+    var nextIndex = new AtomicInteger();
+    Runnable writer =
+        () -> {
+          int index;
+          while ((index = nextIndex.getAndIncrement()) < callCount
+              && !stopRequested.getAsBoolean()) {
+            subtree.executeUntilAnswered(calls.apply(index));
+          }
+        };
+    startThreads(WRITER_COUNT, writer).join();
+  }
+
+  private static Call generateQuery(String parent, String directory, int fileCount) {
+    String file = formatFilePath(directory, getRandom().nextInt(fileCount));
+    return switch (getRandom().nextInt(5)) {
+      case 0 -> new Call.ListDirectory(directory, false);
+      case 1 -> new Call.ListDirectory(parent, getRandom().nextBoolean());
+      case 2 -> new Call.Read(file);
+      default -> new Call.Lookup(file);
+    };
+  }
+
+  private static String formatFilePath(String directory, int index) {
+    return directory + "/part-" + index;
+  }
+
+  private CompletableFuture<Void> startThreads(int threadCount, Runnable task) {
+    return CompletableFuture.allOf(
+        Stream.generate(() -> CompletableFuture.runAsync(task, threads))
+            .limit(threadCount)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static void sleepUpTo(Duration limit) {
+    sleepUninterruptibly(Duration.ofMillis(getRandom().nextLong(limit.toMillis() + 1)));
+  }
+
+  private static RandomGenerator getRandom() {
+    return ThreadLocalRandom.current();
+  }
+}

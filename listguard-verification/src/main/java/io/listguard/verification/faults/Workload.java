@@ -1,0 +1,147 @@
+package io.listguard.verification.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.listguard.common.Futures;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Result;
+import io.listguard.verification.history.Violation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/**
+ * The closed-loop load of a fault run. Each worker runs a scenario on a new subtree, and some
+ * subtrees later reads it back, deletes it and checks its history. A sample of the subtrees stays
+ * until the end of the run, so that old data is exposed to every later fault.
+ */
+final class Workload {
+  private static final int RECENT_SUBTREES_PER_WORKER = 3;
+  private static final int PRUNING_PROBE_COUNT = 4;
+  private static final double KEPT_SUBTREE_SHARE = 0.03;
+  private static final double MERGED_SUBTREE_SHARE = 0.4;
+
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("workload-%d").build());
+  private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+  private final Queue<Subtree> liveSubtrees = new ConcurrentLinkedQueue<>();
+  private final RunDirectory directory;
+  private final Findings findings;
+  private final Duration lagBound;
+  private final Scenarios scenarios;
+  private volatile boolean stopRequested;
+
+  Workload(RunDirectory directory, Findings findings, Duration lagBound) {
+    this.directory = directory;
+    this.findings = findings;
+    this.lagBound = lagBound;
+    scenarios = new Scenarios(threads, lagBound, () -> stopRequested);
+  }
+
+  void startWorkers(int workerCount, PruningProbe probe) {
+    List<Consumer<Subtree>> mix =
+        List.of(
+            scenarios::runJob,
+            subtree -> scenarios.runConflictingCalls(subtree, Duration.ofMillis(5)),
+            subtree -> scenarios.runConflictingCalls(subtree, lagBound.dividedBy(2)),
+            subtree -> scenarios.runConflictingCalls(subtree, lagBound.multipliedBy(3)));
+    for (int i = 0; i < workerCount; i++) {
+      startWorker(mix.get(i % mix.size()));
+    }
+    for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
+      startWorker(subtree -> probe.observePrune(subtree, () -> stopRequested));
+    }
+    startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
+  }
+
+  private void startWorker(Consumer<Subtree> scenario) {
+    Queue<Subtree> recent = new ArrayDeque<>();
+    startLoop(() -> runScenario(scenario, recent), Duration.ZERO);
+  }
+
+  /** Repeats {@code step} on its own thread until the workload stops. */
+  private void startLoop(Runnable step, Duration delay) {
+    startTask(
+        () -> {
+          while (!stopRequested) {
+            step.run();
+            sleepUninterruptibly(delay);
+          }
+        });
+  }
+
+  void stopWorkers() {
+    stopRequested = true;
+    awaitTasks();
+  }
+
+  /** Lists every remaining subtree and reads all of its files. */
+  void readBackSubtrees(int threadCount) {
+    Queue<Subtree> remaining = new ConcurrentLinkedQueue<>(liveSubtrees);
+    for (int i = 0; i < threadCount; i++) {
+      startTask(
+          () -> {
+            for (Subtree next = remaining.poll(); next != null; next = remaining.poll()) {
+              next.readBack(Integer.MAX_VALUE);
+            }
+          });
+    }
+    awaitTasks();
+  }
+
+  void checkRemainingSubtrees() {
+    liveSubtrees.parallelStream().forEach(findings::checkSubtree);
+  }
+
+  private void runScenario(Consumer<Subtree> scenario, Queue<Subtree> recent) {
+    Subtree subtree =
+        ThreadLocalRandom.current().nextDouble() < MERGED_SUBTREE_SHARE
+            ? directory.createStoreOnlySubtree()
+            : directory.createAuthoritativeSubtree();
+    liveSubtrees.add(subtree);
+    scenario.accept(subtree);
+    if (ThreadLocalRandom.current().nextDouble() >= KEPT_SUBTREE_SHARE) {
+      recent.add(subtree);
+    }
+    if (recent.size() > RECENT_SUBTREES_PER_WORKER) {
+      deleteSubtree(recent.remove());
+    }
+  }
+
+  private void deleteSubtree(Subtree subtree) {
+    subtree.readBack(/* maxFileCount= */ 20);
+    subtree.executeUntilAnswered(new Call.Delete(subtree.path(), true));
+    if (subtree.executeUntilAnswered(new Call.Lookup(subtree.path())) instanceof Result.Rejected) {
+      directory.expectAbsent(subtree.path());
+    }
+    liveSubtrees.remove(subtree);
+    findings.checkSubtree(subtree);
+  }
+
+  private void startTask(Runnable task) {
+    tasks.add(
+        CompletableFuture.runAsync(task, threads)
+            .exceptionally(
+                failure -> {
+                  String trace = Throwables.getStackTraceAsString(Futures.unwrap(failure));
+                  findings.addViolation(new Violation(Violation.Kind.NO_PROGRESS, trace));
+                  return null;
+                }));
+  }
+
+  private void awaitTasks() {
+    tasks.forEach(CompletableFuture::join);
+    tasks.clear();
+  }
+}
