@@ -27,6 +27,13 @@
       <groupId>io.listguard</groupId>
       <artifactId>listguard-launcher</artifactId>
       <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <!-- Netty's BOM would promote its native libraries into the shaded jar. -->
+          <groupId>io.netty</groupId>
+          <artifactId>netty-all</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -123,6 +130,13 @@
       <artifactId>scala-library</artifactId>
       <version>2.12.18</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <!-- Hadoop's contract tests were compiled against this version, and do not link with 3.27. -->
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <version>3.12.2</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -10,8 +10,10 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.RequestId;
@@ -38,6 +40,7 @@ final class FakeIndex implements RpcTransport {
 
   final SimulatedScheduler scheduler;
   IntFunction<Fault> faultOfNode = node -> Fault.NONE;
+  FileEntry file = FileEntry.getDefaultInstance();
   long directoryId = 1;
   long incarnation = 1;
   int createdFileCount;
@@ -49,12 +52,11 @@ final class FakeIndex implements RpcTransport {
     scheduler = new SimulatedScheduler(seed);
   }
 
-  ListGuardClient createClient() {
+  ClientBuilder configureClient() {
     return ListGuardClient.builder()
         .endpoints("node:0,node:1,node:2")
         .scheduler(scheduler)
-        .transport(this)
-        .build();
+        .transport(this);
   }
 
   @Override
@@ -91,7 +93,10 @@ final class FakeIndex implements RpcTransport {
       case DELAYED ->
           scheduler.schedule(Duration.ofMillis(scheduler.getRandom().nextInt(20_000)), answer);
       case CONNECTION_REFUSED -> reply.completeExceptionally(RpcException.neverSent("refused"));
-      case NO_QUORUM -> reply.complete(createFailure(ErrorCode.UNAVAILABLE, false));
+      case NO_QUORUM ->
+          scheduler.schedule(
+              Duration.ofSeconds(2),
+              () -> reply.complete(createFailure(ErrorCode.UNAVAILABLE, false)));
       case OVERLOADED -> reply.complete(createFailure(ErrorCode.OVERLOADED, false));
       case PERMISSION_DENIED -> reply.complete(createFailure(ErrorCode.PERMISSION_DENIED, false));
       case REPLY_LOST -> execute(request);
@@ -101,6 +106,9 @@ final class FakeIndex implements RpcTransport {
   }
 
   private Response execute(Request request) {
+    if (request.hasLookup()) {
+      return Response.newBuilder().setLookup(Entry.newBuilder().setFile(file)).build();
+    }
     if (request.hasResolve()) {
       return Response.newBuilder()
           .setResolve(DirectoryHandle.newBuilder().setDirectoryId(directoryId))

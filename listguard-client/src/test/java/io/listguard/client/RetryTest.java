@@ -20,12 +20,12 @@ class RetryTest {
   private static final Duration MAX_CALL_TIME = Duration.ofSeconds(10);
 
   private FakeIndex index = new FakeIndex(1);
-  private ListGuardClient client = index.createClient();
+  private ListGuardClient client = index.configureClient().build();
 
   @Property(tries = 3000, seed = "1")
   void outcomeMatchesEffect(@ForAll long seed, @ForAll @Size(min = 1, max = 6) List<Fault> faults) {
     index = new FakeIndex(seed);
-    client = index.createClient();
+    client = index.configureClient().build();
     var random = index.scheduler.getRandom();
     assertThat(awaitFailure(putFile())).isEmpty();
     index.createdFileCount = 0;

@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.Path;
 
 /**
  * Creates the paths under one directory. This dominates the cost of a large listing, so a name that
- * needs no escaping is parsed alone and resolved against the directory's parsed URI.
+ * needs no escaping skips Path's regular expression, its quoting and the parse of the authority.
  */
 final class ChildPaths {
   private static final boolean[] IS_LITERAL_IN_URI = new boolean[256];
@@ -19,12 +19,13 @@ final class ChildPaths {
     }
   }
 
+  private final String escapedPrefix;
   private final URI directory;
 
   ChildPaths(Path qualifiedDirectory) {
     URI uri = qualifiedDirectory.toUri();
-    String path = uri.getRawPath();
-    directory = uri.resolve(path.endsWith("/") ? path : path + "/");
+    escapedPrefix = uri.getRawPath().endsWith("/") ? uri.getRawPath() : uri.getRawPath() + "/";
+    directory = uri.resolve(escapedPrefix);
   }
 
   /** Returns the path whose relative name is the first {@code length} bytes of UTF-8. */
@@ -37,6 +38,6 @@ final class ChildPaths {
             directory.getPath() + new String(name, 0, length, UTF_8));
       }
     }
-    return new Path(directory.resolve(new String(name, 0, length, ISO_8859_1)));
+    return new Path(directory.resolve(escapedPrefix + new String(name, 0, length, ISO_8859_1)));
   }
 }

@@ -35,12 +35,16 @@ final class RetriedCall {
   private final CompletableFuture<RpcMessage<Response>> result = new CompletableFuture<>();
 
   private final BitSet pendingNodes = new BitSet();
+  private final long[] attemptStartNanos;
   private int nextNode;
   private int failureCount;
   private boolean mayHaveApplied;
   private boolean decided;
   private @Nullable Failure permanentFailure;
   private Scheduler.@Nullable Timer nextAttempt;
+
+  /** An attempt with less time than a refusal takes would only make the outcome unknown. */
+  private long minAttemptNanos = MAX_FAILOVER_DELAY.toNanos();
 
   RetriedCall(RequestSender sender, RpcMessage<Request> request, RetryPolicy policy) {
     this.sender = sender;
@@ -50,6 +54,7 @@ final class RetriedCall {
     this.nodeCount = sender.getChannels().size();
     this.firstNode = sender.getPreferredNode();
     this.nextNode = firstNode;
+    this.attemptStartNanos = new long[nodeCount];
   }
 
   CompletableFuture<RpcMessage<Response>> start() {
@@ -65,12 +70,13 @@ final class RetriedCall {
       if (decided
           || permanentFailure != null
           || pendingNodes.cardinality() == nodeCount
-          || (hedging && remainingNanos <= 0)) {
+          || (hedging && remainingNanos <= minAttemptNanos)) {
         return;
       }
       node = pendingNodes.nextClearBit(nextNode);
       node = node < nodeCount ? node : pendingNodes.nextClearBit(0);
       pendingNodes.set(node);
+      attemptStartNanos[node] = scheduler.nanoTime();
       nextNode = (node + 1) % nodeCount;
       scheduleAttempt(policy.hedgeDelay().multipliedBy(pendingNodes.cardinality()));
     }
@@ -115,7 +121,13 @@ final class RetriedCall {
   /** Returns the outcome of the call if {@code failure} decides it. */
   private synchronized @Nullable Failure recordFailure(int node, Failure failure) {
     pendingNodes.clear(node);
-    mayHaveApplied |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      mayHaveApplied = true;
+      minAttemptNanos = 0;
+    } else if (policy.hasEffect() && !mayHaveApplied) {
+      long refusalNanos = scheduler.nanoTime() - attemptStartNanos[node];
+      minAttemptNanos = Math.max(minAttemptNanos, refusalNanos + MAX_FAILOVER_DELAY.toNanos());
+    }
     if (decided) {
       return null;
     }
@@ -127,11 +139,9 @@ final class RetriedCall {
       permanentFailure = failure;
     }
     Duration delay = getRetryDelay(failure.getCode(), failureCount++);
-    // The last attempt needs time for its reply, or it would turn a refusal into an unknown
-    // outcome.
     if (permanentFailure == null
         && !sender.isClosed()
-        && delay.plus(MAX_FAILOVER_DELAY).toNanos() < getRemainingNanos()) {
+        && delay.toNanos() + minAttemptNanos < getRemainingNanos()) {
       if (failure.getCode() == ErrorCode.OVERLOADED && failureCount % nodeCount != 0) {
         nextNode = node;
       }

@@ -1,0 +1,136 @@
+package io.listguard.hadoop;
+
+import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.listguard.client.listing.ListOptions;
+import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.protocol.listing.ListingEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobStatus;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AtomicCommitterIT {
+  private final ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
+  private final String parent = "/" + UUID.randomUUID();
+  private final Path table = new Path(SharedCluster.getUri() + parent + "/table");
+  private final Configuration configuration = SharedCluster.createConfiguration();
+  private Attempt driver;
+
+  @AutoClose("shutdownNow")
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  private record Attempt(PathOutputCommitter committer, TaskAttemptContext context) {
+    Attempt commitTask() throws IOException {
+      committer.commitTask(context);
+      return this;
+    }
+
+    Attempt commitJob() throws IOException {
+      committer.commitJob(context);
+      return this;
+    }
+  }
+
+  @BeforeEach
+  void setUpJob() throws IOException {
+    configuration.set(
+        "mapreduce.outputcommitter.factory.scheme.listguard",
+        AtomicCommitterFactory.class.getName());
+    driver = createAttempt(0, 0);
+    driver.committer().setupJob(driver.context());
+  }
+
+  @Test
+  void onlyOneAttemptOfEachTaskIsPublished() throws IOException {
+    Attempt winner = writeFiles(0, 0, "day=1/winner");
+    Attempt speculative = writeFiles(0, 1, "day=1/duplicate", "day=2/duplicate");
+    Attempt aborted = writeFiles(1, 0, "day=1/aborted");
+    Attempt straggler = writeFiles(2, 0, "day=1/late");
+    winner.commitTask();
+    speculative.commitTask();
+    aborted.committer().abortTask(aborted.context());
+    writeFiles(1, 1, "day=1/retried").commitTask();
+    assertThat(fileSystem.exists(table)).isFalse();
+
+    driver.commitJob();
+
+    assertThatIOException().isThrownBy(straggler::commitTask);
+    assertThat(listFiles(parent))
+        .containsExactly("table/_SUCCESS", "table/day=1/retried", "table/day=1/winner");
+  }
+
+  @Test
+  void readerSeesAllOfAnAppendOrNone() throws Exception {
+    touch(fileSystem, new Path(table, "_SUCCESS"));
+    touch(fileSystem, new Path(table, "day=1/old"));
+    int taskCount = 20;
+    List<Callable<Attempt>> commits = new ArrayList<>();
+    for (int task = 0; task < taskCount; task++) {
+      commits.add(writeFiles(task, 0, "day=1/" + task, "day=2/hour=0/" + task)::commitTask);
+    }
+    for (Future<Attempt> commit : threads.invokeAll(commits)) {
+      commit.get();
+    }
+
+    Future<Attempt> jobCommit = threads.submit(driver::commitJob);
+    while (!jobCommit.isDone()) {
+      assertThat(listFiles(parent + "/table").size()).isIn(2, 2 + 2 * taskCount);
+    }
+
+    jobCommit.get();
+    assertThat(listFiles(parent)).hasSize(2 + 2 * taskCount);
+  }
+
+  @Test
+  void nameClashPublishesNothing() throws IOException {
+    touch(fileSystem, new Path(table, "part-0"));
+    writeFiles(0, 0, "part-0", "part-1").commitTask();
+
+    assertThatIOException().isThrownBy(driver::commitJob).withMessageContaining("part-0");
+    driver.committer().abortJob(driver.context(), JobStatus.State.FAILED);
+
+    assertThat(listFiles(parent)).containsExactly("table/part-0");
+  }
+
+  private Attempt createAttempt(int task, int attempt) throws IOException {
+    var context =
+        new TaskAttemptContextImpl(
+            configuration, new TaskAttemptID("test", 1, TaskType.MAP, task, attempt));
+    return new Attempt(PathOutputCommitterFactory.createCommitter(table, context), context);
+  }
+
+  private Attempt writeFiles(int task, int attemptNumber, String... names) throws IOException {
+    Attempt attempt = createAttempt(task, attemptNumber);
+    attempt.committer().setupTask(attempt.context());
+    for (String name : names) {
+      touch(fileSystem, new Path(attempt.committer().getWorkPath(), name));
+    }
+    return attempt;
+  }
+
+  private List<String> listFiles(String path) throws IOException {
+    return fileSystem.getClient().list(path, ListOptions.RECURSIVE).stream()
+        .filter(entry -> !entry.isDirectory())
+        .map(ListingEntry::name)
+        .toList();
+  }
+}

@@ -1,0 +1,110 @@
+package io.listguard.hadoop;
+
+import static org.apache.hadoop.fs.contract.ContractTestUtils.createFile;
+import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.EnumSet;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The behaviour that Hadoop's contract tests leave open. */
+class FileSystemIT {
+  private final FileSystem fileSystem = SharedCluster.getFileSystem();
+  private final String root = SharedCluster.getUri() + "/" + UUID.randomUUID();
+
+  private Path toPath(String relativePath) {
+    return new Path(root + "/" + relativePath);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a b", "100%", "%20", "a+b=c", "<&>'\"", "12:30", "?#[]", "日本語😀"})
+  void namesSurviveRenameAndListing(String name) throws IOException {
+    createFile(fileSystem, toPath("source/" + name), false, new byte[] {7});
+    assertThat(fileSystem.rename(toPath("source"), toPath(name))).isTrue();
+
+    Path expected = toPath(name + "/" + name);
+    assertThat(fileSystem.listStatus(toPath(name)))
+        .extracting(FileStatus::getPath)
+        .containsExactly(expected);
+    assertThat(fileSystem.listFiles(toPath(""), true).next().getPath()).isEqualTo(expected);
+    Path unqualified = Path.getPathWithoutSchemeAndAuthority(expected);
+    assertThat(fileSystem.getFileStatus(unqualified).getPath()).isEqualTo(expected);
+  }
+
+  @Test
+  void stragglerCannotRecreateACommittedDirectory() throws IOException {
+    OutputStream straggler = fileSystem.create(toPath("_temporary/late"));
+    straggler.write(1);
+    assertThat(fileSystem.rename(toPath("_temporary"), toPath("output"))).isTrue();
+
+    assertThrows(FileNotFoundException.class, straggler::close);
+
+    assertThat(fileSystem.exists(toPath("_temporary"))).isFalse();
+    assertThat(fileSystem.listStatus(toPath("output"))).isEmpty();
+  }
+
+  @Test
+  void firstCloseWinsAnExclusiveCreate() throws IOException {
+    OutputStream loser = fileSystem.create(toPath("lock"), false);
+    createFile(fileSystem, toPath("lock"), false, new byte[3]);
+
+    assertThrows(FileAlreadyExistsException.class, loser::close);
+    assertThat(fileSystem.getFileStatus(toPath("lock")).getLen()).isEqualTo(3);
+  }
+
+  @Test
+  void fileContextRenamesToTheExactDestination() throws IOException {
+    FileContext context =
+        FileContext.getFileContext(SharedCluster.getUri(), SharedCluster.createConfiguration());
+    assertThrows(FileNotFoundException.class, () -> context.mkdir(toPath("a"), null, false));
+    context.mkdir(toPath("a"), null, true);
+    context.mkdir(toPath("b"), null, false);
+    context.create(toPath("a/file"), EnumSet.of(CreateFlag.CREATE)).close();
+
+    assertThrows(FileAlreadyExistsException.class, () -> context.rename(toPath("a"), toPath("b")));
+    context.rename(toPath("a"), toPath("b"), Options.Rename.OVERWRITE);
+
+    assertThat(context.listStatus(toPath("b")).next().getPath()).isEqualTo(toPath("b/file"));
+  }
+
+  @Test
+  void globMatchesAcrossPartitions() throws IOException {
+    touch(fileSystem, toPath("day=1/a.csv"));
+    touch(fileSystem, toPath("day=2/b.csv"));
+    touch(fileSystem, toPath("day=2/c.json"));
+
+    assertThat(fileSystem.globStatus(toPath("day=*/*.csv")))
+        .extracting(FileStatus::getPath)
+        .containsExactly(toPath("day=1/a.csv"), toPath("day=2/b.csv"));
+  }
+
+  @Test
+  void invalidConfigurationNamesTheKey() {
+    Configuration configuration = SharedCluster.createConfiguration();
+    assertThatIOException()
+        .isThrownBy(() -> FileSystem.newInstance(URI.create("listguard://other/"), configuration))
+        .withMessageContaining("fs.listguard.bucket");
+
+    configuration.set("fs.listguard.endpoints", "");
+    assertThatIOException()
+        .isThrownBy(() -> FileSystem.newInstance(SharedCluster.getUri(), configuration))
+        .withMessageContaining("fs.listguard.endpoints");
+  }
+}

@@ -1,0 +1,44 @@
+package io.listguard.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Runs programs as a user would. Their output stays in {@code target/program-*}. */
+final class Programs {
+  static final String SHADED_JAR = System.getProperty("listguard.shaded.jar");
+
+  private Programs() {}
+
+  static List<String> runJava(Map<String, String> environment, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add(0, System.getProperty("java.home") + "/bin/java");
+    return runCommand(environment, command);
+  }
+
+  /** Checks that the command succeeds and returns its standard output. */
+  static List<String> runCommand(Map<String, String> environment, List<String> command)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory(Path.of("target"), "program-");
+    var builder =
+        new ProcessBuilder(command)
+            .redirectOutput(directory.resolve("stdout").toFile())
+            .redirectError(directory.resolve("stderr").toFile());
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(15, TimeUnit.MINUTES)).as("ended; see %s", directory).isTrue();
+      assertThat(process.exitValue()).as("exit status; see %s", directory).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readAllLines(directory.resolve("stdout"));
+  }
+}

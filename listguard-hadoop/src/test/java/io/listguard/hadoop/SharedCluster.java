@@ -1,0 +1,53 @@
+package io.listguard.hadoop;
+
+import io.listguard.launcher.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+
+/** One cluster at 90 s lag for all tests of a JVM. Its logs stay in {@code target/cluster}. */
+final class SharedCluster {
+  static final LocalCluster CLUSTER = startCluster();
+
+  private SharedCluster() {}
+
+  private static LocalCluster startCluster() {
+    Path directory = Path.of("target", "cluster").toAbsolutePath();
+    FileUtil.fullyDelete(directory.toFile());
+    try {
+      return LocalCluster.builder(Files.createDirectories(directory))
+          .setStoreNodeCount(1)
+          .setGatewayCount(0)
+          .setMaxLag(Duration.ofSeconds(90))
+          .start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static URI getUri() {
+    return URI.create(CLUSTER.getEnvironment().get("LISTGUARD_URI"));
+  }
+
+  static Configuration createConfiguration() {
+    var configuration = new Configuration();
+    configuration.addResource(
+        new org.apache.hadoop.fs.Path(
+            CLUSTER.getEnvironment().get("HADOOP_CONF_DIR"), "core-site.xml"));
+    return configuration;
+  }
+
+  static ListGuardFileSystem getFileSystem() {
+    try {
+      return (ListGuardFileSystem) FileSystem.get(getUri(), createConfiguration());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

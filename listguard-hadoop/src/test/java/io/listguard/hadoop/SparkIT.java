@@ -1,0 +1,114 @@
+package io.listguard.hadoop;
+
+import static io.listguard.hadoop.SharedCluster.CLUSTER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.launcher.ClusterProcess;
+import io.listguard.protocol.listing.ListingEntry;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the Spark example on the shaded jar, and kills an index node at the first written file. */
+@Tag("spark")
+class SparkIT {
+  @ParameterizedTest
+  @CsvSource({"spark-sql_2.12, 3.5.10, index-0", "spark-sql_2.13, 4.3.0, index-1"})
+  void atomicCommitterShowsOnlyWholeJobs(String artifact, String version, String killedNode)
+      throws Exception {
+    List<Long> fileCounts =
+        runExample(
+            resolveSpark(artifact, version),
+            "-Dspark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol",
+            killedNode);
+
+    // Each of 4 tasks writes one file a day: 10 days, then 6, then 8 more, then 2 days replaced.
+    assertThat(fileCounts).containsExactly(0L, 40L, 24L, 56L, 48L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"spark-sql_2.12, 3.5.10, 1, index-2", "spark-sql_2.13, 4.3.0, 2, index-0"})
+  void stockCommitterWorksButShowsPartialJobs(
+      String artifact, String version, int algorithm, String killedNode) throws Exception {
+    List<Long> fileCounts =
+        runExample(
+            resolveSpark(artifact, version),
+            "-Dspark.hadoop.mapreduce.fileoutputcommitter.algorithm.version=" + algorithm,
+            killedNode);
+
+    assertThat(fileCounts).endsWith(48L).hasSizeGreaterThan(5);
+  }
+
+  /** Returns each change in the table's file count that a concurrent reader saw. */
+  private static List<Long> runExample(String classPath, String option, String killedNode)
+      throws Exception {
+    ListGuardClient reader = SharedCluster.getFileSystem().getClient();
+    String parent = "/" + UUID.randomUUID();
+    reader.createDirectory(parent);
+    var job = new FutureTask<>(() -> runSpark(classPath, option, parent + "/table"));
+    new Thread(job).start();
+
+    ClusterProcess node = CLUSTER.getProcess(killedNode);
+    List<Long> fileCounts = new ArrayList<>(List.of(0L));
+    while (!job.isDone()) {
+      List<String> files =
+          reader.list(parent, ListOptions.RECURSIVE).stream()
+              .map(ListingEntry::name)
+              .filter(name -> name.endsWith(".parquet"))
+              .toList();
+      long count = files.stream().filter(name -> name.startsWith("table/day=")).count();
+      if (count != fileCounts.get(fileCounts.size() - 1)) {
+        fileCounts.add(count);
+      }
+      if (!files.isEmpty() && node.isRunning()) {
+        node.kill();
+      }
+    }
+    assertThat(job.get())
+        .containsExactly(
+            "created 10000", "overwritten 6000", "appended 6800", "two_days_replaced 4620");
+    assertThat(node.isRunning()).isFalse();
+    CLUSTER.start();
+    return fileCounts;
+  }
+
+  private static List<String> runSpark(String classPath, String option, String table)
+      throws Exception {
+    return Programs.runJava(
+        CLUSTER.getEnvironment(),
+        "@../examples/spark/jvm.options",
+        option,
+        "-cp",
+        String.join(
+            File.pathSeparator,
+            CLUSTER.getEnvironment().get("HADOOP_CONF_DIR"),
+            Programs.SHADED_JAR,
+            classPath),
+        "../examples/spark/PartitionedTable.java",
+        SharedCluster.getUri() + table);
+  }
+
+  private static String resolveSpark(String artifact, String version) throws Exception {
+    Path classPathFile = Path.of("target", "spark-" + version + ".classpath").toAbsolutePath();
+    Programs.runCommand(
+        System.getenv(),
+        List.of(
+            System.getProperty("maven.home") + "/bin/mvn",
+            "--batch-mode",
+            "--file=../examples/spark/pom.xml",
+            "-Dspark.artifact=" + artifact,
+            "-Dspark.version=" + version,
+            "-Dmdep.outputFile=" + classPathFile,
+            "dependency:build-classpath"));
+    return Files.readString(classPathFile);
+  }
+}
