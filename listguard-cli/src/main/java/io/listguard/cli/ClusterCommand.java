@@ -4,6 +4,7 @@ import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
+import io.listguard.objectstore.s3.S3Config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,7 +108,7 @@ final class ClusterCommand {
       name = "configure",
       description = {
         "Write the settings, credentials and TLS certificates of a cluster on several hosts.",
-        "Without --store-hosts, give the store.* settings of a real store with --set."
+        "Without --store-hosts, --set store.endpoint and store.bucket, and export the AWS keys."
       },
       footer =
           "%nExample:%n  listguard cluster configure --directory setup --index-hosts a,b,c --store-hosts d")
@@ -136,6 +137,13 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+      if (storeHosts.isEmpty()) {
+        // Secrets do not belong on a command line.
+        overrides.computeIfAbsent(
+            S3Config.ACCESS_KEY.key(), key -> System.getenv("AWS_ACCESS_KEY_ID"));
+        overrides.computeIfAbsent(
+            S3Config.SECRET_KEY.key(), key -> System.getenv("AWS_SECRET_ACCESS_KEY"));
+      }
       createBuilder()
           .setHosts(ProcessRole.INDEX, indexHosts)
           .setHosts(ProcessRole.STORE, storeHosts)
@@ -146,17 +154,12 @@ final class ClusterCommand {
     }
 
     private static void printInstruction(ClusterProcess process, String host) {
-      String command =
-          switch (process.getRole()) {
-            case STORE -> "simulator";
-            case INDEX -> "server";
-            case GATEWAY -> "gateway";
-          };
+
       System.out.printf(
           "Copy %s to %s and run: listguard %s --config %s/%s%n",
           process.getDirectory(),
           host,
-          command,
+          process.getRole().getCommandName(),
           process.getName(),
           process.getSettingsFile().getFileName());
     }

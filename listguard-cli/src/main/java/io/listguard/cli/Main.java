@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
       ProcessCommand.Server.class,
       ProcessCommand.Simulator.class,
       VerifyCommand.class,
+      SettingsCommand.class,
       ClasspathCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class

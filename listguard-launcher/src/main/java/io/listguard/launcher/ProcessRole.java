@@ -59,6 +59,15 @@ public enum ProcessRole {
     };
   }
 
+  /** Returns the {@code listguard} command that runs such a process in the foreground. */
+  public String getCommandName() {
+    return switch (this) {
+      case STORE -> "simulator";
+      case INDEX -> "server";
+      case GATEWAY -> "gateway";
+    };
+  }
+
   String formatName(int index) {
     return ValueType.formatConstant(this) + "-" + index;
   }

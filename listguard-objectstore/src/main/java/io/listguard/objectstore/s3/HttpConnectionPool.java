@@ -151,7 +151,7 @@ final class HttpConnectionPool implements AutoCloseable {
     private final Shard shard;
     private @Nullable Channel socket;
     private @Nullable Exchange exchange;
-    private boolean sent;
+    private @Nullable ChannelFuture requestWrite;
     private boolean keepAlive;
 
     Connection(Shard shard) {
@@ -202,10 +202,11 @@ final class HttpConnectionPool implements AutoCloseable {
 
     void startExchange(Exchange next) {
       exchange = next;
-      sent = true;
-      Objects.requireNonNull(socket)
-          .writeAndFlush(next.request)
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+
+      requestWrite =
+          Objects.requireNonNull(socket)
+              .writeAndFlush(next.request)
+              .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
     @Override
@@ -224,7 +225,8 @@ final class HttpConnectionPool implements AutoCloseable {
       }
       if (message instanceof LastHttpContent) {
         exchange = null;
-        if (keepAlive) {
+        // A refusal can arrive while the body is still being written.
+        if (keepAlive && requestWrite != null && requestWrite.isSuccess()) {
           context.channel().config().setAutoRead(true);
           shard.idle.push(this);
           shard.dispatchWaiting();
@@ -265,7 +267,7 @@ final class HttpConnectionPool implements AutoCloseable {
       Exchange failed = exchange;
       exchange = null;
       if (failed != null) {
-        failed.listener.onFailure(cause, sent);
+        failed.listener.onFailure(cause, /* sent= */ requestWrite != null);
       }
       shard.loop.execute(shard::dispatchWaiting);
     }
