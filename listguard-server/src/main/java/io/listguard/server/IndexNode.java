@@ -1,6 +1,7 @@
 package io.listguard.server;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -101,14 +102,20 @@ public final class IndexNode {
             Comparators.max(
                 NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT,
                 settings.get(ReplicationSettings.ELECTION_TIMEOUT)));
-    peers = new PeerChannels(transport, settings.get(NodeSettings.PEERS));
+    peers = new PeerChannels(transport, this::getPeerAddresses);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
-    services = new IndexServices(settings, scheduler, peers, store, metrics);
+    services =
+        new IndexServices(
+            settings, scheduler, peers, () -> getPeerAddresses().keySet().asList(), store, metrics);
     replicas =
         ReplicaHost.open(createReplicationConfig(settings), transport, services.getTransactions());
     auditLog =
         new AuditLog(
             settings.get(NodeSettings.AUDIT_DIRECTORY), settings.get(NodeSettings.AUDIT_LOG_SIZE));
+  }
+
+  private ImmutableSortedMap<Integer, HostAndPort> getPeerAddresses() {
+    return replicas.getPeerAddresses();
   }
 
   private static void checkSettings(Settings settings) {
@@ -151,7 +158,7 @@ public final class IndexNode {
             metrics);
     var status =
         new StatusCollector(
-            index, settings.get(NodeSettings.PEERS), peers, settings.get(NodeSettings.LAG_BOUND));
+            index, this::getPeerAddresses, peers, settings.get(NodeSettings.LAG_BOUND));
     var admin =
         new AdminService(
             settings.get(NodeSettings.NODE_ID), peers, replicas, monitor, status, tokens);

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,17 +47,19 @@ public final class IndexServices implements AutoCloseable {
   /**
    * Creates the services.
    *
-   * @param settings of which only the node id, peers and incarnation are required
+   * @param settings of which only the node id and incarnation are required
    * @param store makes one attempt for each call
    */
   public IndexServices(
       Settings settings,
       Scheduler scheduler,
       PeerTransport peers,
+      Supplier<List<Integer>> nodeIds,
       ObjectStore store,
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
-    transactions = new TransactionService(scheduler, createTransactionConfig(settings), peers);
+    TransactionConfig transactionConfig = createTransactionConfig(settings, nodeIds);
+    transactions = new TransactionService(scheduler, transactionConfig, peers);
     for (int partition = 0; partition < transactions.getIndex().getPartitionCount(); partition++) {
       registerPartitionMetrics(metrics, partition);
     }
@@ -71,15 +74,14 @@ public final class IndexServices implements AutoCloseable {
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
     reconciler = new Reconciler(listener);
     listings =
-        new ListingService(
-            scheduler, namespace, ListingConfig.from(settings, createTransactionConfig(settings)));
+        new ListingService(scheduler, namespace, ListingConfig.from(settings, transactionConfig));
   }
 
-  private static TransactionConfig createTransactionConfig(Settings settings) {
-    List<Integer> nodeIds = settings.get(NodeSettings.PEERS).keySet().asList();
+  private static TransactionConfig createTransactionConfig(
+      Settings settings, Supplier<List<Integer>> nodeIds) {
     return new TransactionConfig(
         settings.get(NodeSettings.NODE_ID),
-        () -> nodeIds,
+        nodeIds,
         settings.get(NodeSettings.INCARNATION),
         settings.get(NodeSettings.PARTITION_COUNT),
         settings.get(NodeSettings.HISTORY_RETENTION),

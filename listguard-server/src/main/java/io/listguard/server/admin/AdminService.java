@@ -58,6 +58,10 @@ public record AdminService(
                           GroupChecksums.newBuilder()
                               .setLogIndex(result.getLogIndex())
                               .putAllChecksumsByNode(result.getChecksumsByNodeMap())));
+      case CHANGE_MEMBERS ->
+          replicas
+              .changeMembers(request.getChangeMembers())
+              .thenApply(response::setMembershipProgress);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown admin operation");
     };

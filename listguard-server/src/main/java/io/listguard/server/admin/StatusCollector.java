@@ -15,18 +15,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Gathers the status of all nodes. It needs no quorum. */
 public record StatusCollector(
-    Index index, Map<Integer, HostAndPort> peerAddresses, PeerChannels peers, Duration lagBound) {
+    Index index,
+    Supplier<Map<Integer, HostAndPort>> peerAddresses,
+    PeerChannels peers,
+    Duration lagBound) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   static final Request NODE_STATUS_REQUEST =
       Request.newBuilder().setAdmin(AdminRequest.newBuilder().setGetNodeStatus(true)).build();
 
   CompletableFuture<ClusterStatus> getClusterStatus() {
-    return Futures.mapAll(peerAddresses.keySet(), this::queryNode)
+    return Futures.mapAll(peerAddresses.get().keySet(), this::queryNode)
         .thenCombine(findUnavailableReason(), this::createClusterStatus);
   }
 
@@ -50,7 +54,7 @@ public record StatusCollector(
             status ->
                 status
                     .setNodeId(nodeId)
-                    .setPeerAddress(String.valueOf(peerAddresses.get(nodeId)))
+                    .setPeerAddress(String.valueOf(peerAddresses.get().get(nodeId)))
                     .build());
   }
 

@@ -1,5 +1,6 @@
 package io.listguard.server.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -33,8 +34,7 @@ final class DataDirectory {
         "format=%s node=%s %s".formatted(FORMAT_VERSION, config.nodeId(), config.describeCluster());
     Path file = config.directory().resolve("identity");
     if (!Files.exists(file)) {
-      DurableFiles.rename(
-          Files.writeString(file.resolveSibling("identity.new"), expected + "\n"), file);
+      DurableFiles.writeFile(file, (expected + "\n").getBytes(UTF_8));
     }
     String actual = Files.readString(file).strip();
     if (!actual.equals(expected)) {

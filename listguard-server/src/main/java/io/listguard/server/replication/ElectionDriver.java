@@ -2,6 +2,7 @@ package io.listguard.server.replication;
 
 import com.alipay.sofa.jraft.core.State;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.topology.Members;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ final class ElectionDriver {
   }
 
   /** Returns the member with the latest log, preferring those early in {@code memberIds}. */
-  static Optional<Integer> selectCandidate(
+  private static Optional<Integer> selectCandidate(
       List<Integer> memberIds, Map<Integer, ReplicaState> states) {
     return states.entrySet().stream()
         .filter(member -> member.getValue().getMayCampaign())
@@ -84,7 +85,9 @@ final class ElectionDriver {
   boolean isIdle() {
     return replica.getLeadership() == null
         ? replica.findLeader().isPresent()
-        : ticksWithoutQuorum == 0 && isQuorumReachable() && replica.getMemberIds().get(0) == nodeId;
+        : ticksWithoutQuorum == 0
+            && isQuorumReachable()
+            && replica.getMembers().allIds().get(0) == nodeId;
   }
 
   /** Blocks on the network and the disk. One thread calls it at a time. */
@@ -103,7 +106,7 @@ final class ElectionDriver {
   }
 
   private void campaignIfSelected(ReplicaState ownState) {
-    Map<Integer, ReplicaState> voters = queryStates(replica.getOtherMemberIds());
+    Map<Integer, ReplicaState> voters = queryStates(replica.getMembers().listOthers(nodeId));
     // A new group also waits for members that are starting, so its first leader is the preferred.
     if (voters.values().stream()
         .anyMatch(
@@ -112,8 +115,8 @@ final class ElectionDriver {
     }
     voters.put(nodeId, ownState);
     voters.values().removeIf(state -> state.getHasLeader() || !state.getMayVote());
-    if (voters.size() < replica.getQuorumSize()
-        || !selectCandidate(replica.getMemberIds(), voters).equals(Optional.of(nodeId))
+    if (!replica.getMembers().hasQuorum(voters::containsKey)
+        || !selectCandidate(replica.getMembers().allIds(), voters).equals(Optional.of(nodeId))
         || replica.getTerm() != ownState.getTerm()
         || replica.getState().getHasLeader()) {
       return;
@@ -129,8 +132,7 @@ final class ElectionDriver {
   }
 
   private boolean isQuorumReachable() {
-    return replica.getMemberIds().stream().filter(peers::isReachable).count()
-        >= replica.getQuorumSize();
+    return replica.getMembers().hasQuorum(peers::isReachable);
   }
 
   private void checkQuorum(RaftLeadership leadership) {
@@ -142,13 +144,13 @@ final class ElectionDriver {
   }
 
   private void balanceLeader() {
-    List<Integer> memberIds = replica.getMemberIds();
-    List<Integer> preferredIds = memberIds.subList(0, memberIds.indexOf(nodeId));
+    Members members = replica.getMembers();
+    List<Integer> preferredIds = members.allIds().stream().takeWhile(id -> id != nodeId).toList();
     long now = System.nanoTime();
     // The delay grows, so that a node that keeps failing does not keep getting its groups back.
     long delayNanos =
         (BALANCE_DELAY_FACTOR * timeoutNanos) << Math.min(transferCount, MAX_BACKOFF_SHIFT);
-    if (preferredIds.stream().noneMatch(peers::isReachable)) {
+    if (members.isMoving() || preferredIds.stream().noneMatch(peers::isReachable)) {
       lastBalanceNanos = now;
     } else if (now - lastBalanceNanos > delayNanos && transferLeadership(preferredIds)) {
       lastBalanceNanos = now;

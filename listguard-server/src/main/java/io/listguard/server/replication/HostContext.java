@@ -3,6 +3,7 @@ package io.listguard.server.replication;
 import com.google.common.util.concurrent.RateLimiter;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.topology.TopologyStore;
 import io.listguard.server.storage.StorageEngine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ record HostContext(
     SharedLog log,
     HighWaterMark mark,
     StorageEngine engine,
+    TopologyStore topology,
     Peers peers,
     RateLimiter snapshotRateLimiter,
     Executor blockingExecutor,

@@ -1,78 +1,93 @@
 package io.listguard.server.replication;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Message;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcChannel;
+import io.listguard.protocol.rpc.RpcException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.jraft.LibraryCalls;
+import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.proto.Topology;
+import io.listguard.server.replication.topology.Topologies;
+import io.listguard.server.replication.topology.TopologyStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The connections to the members, and one failure detector per member for all groups. */
+/** Calls the nodes of the topology, this one included, and exchanges topologies with them. */
 final class Peers implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-
   private final ReplicationConfig config;
+  private final RpcTransport transport;
+  private final TopologyStore topology;
   private final long fingerprint;
   private final Duration electionTimeout;
-  private final ImmutableMap<Integer, Peer> peersById;
+  private final Map<Integer, Peer> peersById = new ConcurrentHashMap<>();
+  private volatile ImmutableSortedMap<Integer, HostAndPort> addresses;
 
-  private static final class Peer {
-    // Separate, so that pings, votes and confirmations never queue behind megabytes of entries.
-    final RpcChannel controlChannel;
-    final RpcChannel dataChannel;
-    final AtomicBoolean pingInFlight = new AtomicBoolean();
-    volatile @Nullable NodeState state;
-    volatile @Nullable String pingFailure = "not contacted yet";
-
-    Peer(RpcTransport transport, HostAndPort address) {
-      controlChannel = transport.openChannel(address);
-      dataChannel = transport.openChannel(address);
-    }
-  }
-
-  Peers(ReplicationConfig config, RpcTransport transport) {
+  Peers(ReplicationConfig config, RpcTransport transport, TopologyStore topology) {
     this.config = config;
+    this.transport = transport;
+    this.topology = topology;
     this.fingerprint = config.computeFingerprint();
     this.electionTimeout = config.settings().get(ReplicationSettings.ELECTION_TIMEOUT);
-    this.peersById =
-        ImmutableMap.copyOf(
-            Maps.transformValues(config.peerAddresses(), address -> new Peer(transport, address)));
+    this.addresses = resolveAddresses();
   }
 
   static RaftRequest.Builder newRequest(RaftRequest.Type type, int groupId) {
     return RaftRequest.newBuilder().setType(type).setGroupId(groupId);
   }
 
-  /** Refuses a request that was meant for another node or cluster. */
-  void checkRecipient(RaftRequest request) {
+  /** Returns the members as of the last {@link #refreshPeers}. */
+  ImmutableSortedMap<Integer, HostAndPort> getAddresses() {
+    return addresses;
+  }
+
+  /** A configured address overrides that in the topology. */
+  private ImmutableSortedMap<Integer, HostAndPort> resolveAddresses() {
+    ImmutableSortedMap.Builder<Integer, HostAndPort> resolved = ImmutableSortedMap.naturalOrder();
+    for (NodeRecord node : Topologies.listNodes(topology.get())) {
+      HostAndPort configured = config.peerAddresses().get(node.getId());
+      if (configured != null) {
+        resolved.put(node.getId(), configured);
+      } else if (!node.getPeerAddress().isEmpty()) {
+        resolved.put(node.getId(), HostAndPort.fromString(node.getPeerAddress()));
+      }
+    }
+    return resolved.buildOrThrow();
+  }
+
+  /** Adopts the sender's topology, or refuses a request that this node must not handle. */
+  void admitRequest(RaftRequest request) {
     if (request.getClusterFingerprint() != fingerprint
         || request.getTargetNodeId() != config.nodeId()) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
           "The address belongs to node=%s %s".formatted(config.nodeId(), config.describeCluster()));
+    }
+    if (request.hasTopology()) {
+      topology.adopt(request.getTopology());
+    }
+    if (request.getTopologyVersion() > topology.get().getVersion()) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "The node's topology is out of date");
     }
   }
 
@@ -89,100 +104,109 @@ final class Peers implements AutoCloseable {
 
   private CompletableFuture<RpcMessage<RaftResponse>> send(
       int nodeId, RaftRequest.Builder request, List<ByteBuffer> attachments, Duration timeout) {
-    RpcChannel channel =
-        switch (request.getType()) {
-          case APPEND_ENTRIES, GET_FILE -> getPeer(nodeId).dataChannel;
-          default -> getPeer(nodeId).controlChannel;
-        };
-    request.setClusterFingerprint(fingerprint).setTargetNodeId(nodeId);
-    return channel.call(
-        RpcService.RAFT,
-        new RpcMessage<>(request.build(), attachments),
-        RaftResponse.parser(),
-        timeout);
+    Peer peer = peersById.get(nodeId);
+    if (peer == null) {
+      return CompletableFuture.failedFuture(RpcException.neverSent(describeNode(nodeId)));
+    }
+    Topology current = topology.get();
+    NodeState state = peer.getState();
+    if (state == null || state.getTopologyVersion() < current.getVersion()) {
+      request.setTopology(current);
+    }
+    request
+        .setClusterFingerprint(fingerprint)
+        .setTargetNodeId(nodeId)
+        .setTopologyVersion(current.getVersion());
+    return peer.getChannel(request.getType())
+        .call(
+            RpcService.RAFT,
+            new RpcMessage<>(request.build(), attachments),
+            RaftResponse.parser(),
+            timeout);
   }
 
   /** Returns the states of the replicas that answer, by node id. Never fails. */
   CompletableFuture<Map<Integer, ReplicaState>> queryStates(
       int groupId, Collection<Integer> nodeIds) {
     Map<Integer, ReplicaState> states = new ConcurrentHashMap<>();
-    return CompletableFuture.allOf(
-            nodeIds.stream()
-                .filter(this::isReachable)
-                .map(
-                    nodeId ->
-                        call(
-                                nodeId,
-                                newRequest(RaftRequest.Type.GET_STATE, groupId),
-                                electionTimeout)
-                            .thenAccept(reply -> states.put(nodeId, reply.getReplicaState())))
-                .toArray(CompletableFuture<?>[]::new))
+    return Futures.mapAll(
+            nodeIds.stream().filter(this::isReachable).toList(),
+            nodeId ->
+                call(nodeId, newRequest(RaftRequest.Type.GET_STATE, groupId), electionTimeout)
+                    .thenAccept(reply -> states.put(nodeId, reply.getReplicaState())))
         .handle((ignored, failure) -> states);
   }
 
-  /** Pings each other member that has no ping in flight. */
-  void sendPings() {
+  /** Connects to added nodes, disconnects from removed ones, and pings. One thread calls it. */
+  void refreshPeers() {
+    addresses = resolveAddresses();
     peersById.forEach(
         (nodeId, peer) -> {
-          if (nodeId != config.nodeId() && peer.pingInFlight.compareAndSet(false, true)) {
-            Futures.addCallback(
-                call(nodeId, newRequest(RaftRequest.Type.PING, 0), electionTimeout),
-                reply -> recordPing(nodeId, reply, null),
-                failure -> recordPing(nodeId, null, failure));
+          if (!addresses.containsKey(nodeId)) {
+            peersById.remove(nodeId);
+            peer.close();
           }
         });
+    addresses.forEach(
+        (nodeId, address) ->
+            peersById
+                .computeIfAbsent(nodeId, id -> new Peer(id, transport, address))
+                .refreshState(() -> sendPing(nodeId)));
   }
 
-  private void recordPing(int nodeId, @Nullable RaftResponse reply, @Nullable Throwable failure) {
-    Peer peer = getPeer(nodeId);
-    String problem = failure == null ? null : String.valueOf(Futures.unwrap(failure).getMessage());
-    if (isReachable(nodeId) != (problem == null)) {
-      LOG.info("Node {} is {}", nodeId, problem == null ? "reachable" : "unreachable: " + problem);
-    }
-    peer.state = reply == null ? null : reply.getNodeState();
-    peer.pingFailure = problem;
-    peer.pingInFlight.set(false);
+  private CompletableFuture<NodeState> sendPing(int nodeId) {
+    return call(nodeId, newRequest(RaftRequest.Type.PING, 0), electionTimeout)
+        .thenApply(
+            reply -> {
+              if (reply.hasTopology()) {
+                topology.adopt(reply.getTopology());
+              }
+              return reply.getNodeState();
+            });
   }
 
   boolean isReachable(int nodeId) {
-    return nodeId == config.nodeId() || getPeer(nodeId).pingFailure == null;
+    return nodeId == config.nodeId() || findState(nodeId) != null;
   }
 
   /** Returns whether the leader of {@code term} is reachable and has not reported its end. */
   boolean isLeading(int nodeId, int groupId, long term) {
-    NodeState state = getPeer(nodeId).state;
+    NodeState state = findState(nodeId);
     return state != null && state.getEndedTerms(groupId) < term;
   }
 
-  String describeNode(int nodeId) {
-    return "node %s (%s)"
-        .formatted(nodeId, Objects.requireNonNullElse(getPeer(nodeId).pingFailure, "reachable"));
+  private @Nullable NodeState findState(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    return peer == null ? null : peer.getState();
   }
 
-  /** Returns the other member that led the group's highest term at its last ping. */
+  /** Returns the replies to the last pings, by node id. */
+  Map<Integer, NodeState> getReachableNodes() {
+    Map<Integer, NodeState> states = new TreeMap<>();
+    peersById.keySet().forEach(nodeId -> states.computeIfAbsent(nodeId, this::findState));
+    return states;
+  }
+
+  /** Returns the node that led the group's highest term at its last ping. */
   OptionalInt findLeader(int groupId) {
-    OptionalInt leaderId = OptionalInt.empty();
-    long highestTerm = 0;
-    for (Map.Entry<Integer, Peer> peer : peersById.entrySet()) {
-      NodeState state = peer.getValue().state;
-      long term = state == null ? 0 : state.getLeaderTerms(groupId);
-      if (term > highestTerm) {
-        highestTerm = term;
-        leaderId = OptionalInt.of(peer.getKey());
-      }
-    }
-    return leaderId;
+    return getReachableNodes().entrySet().stream()
+        .filter(node -> node.getValue().getLeaderTerms(groupId) > 0)
+        .max(Comparator.comparingLong(node -> node.getValue().getLeaderTerms(groupId)))
+        .map(node -> OptionalInt.of(node.getKey()))
+        .orElse(OptionalInt.empty());
   }
 
-  private Peer getPeer(int nodeId) {
-    return Objects.requireNonNull(peersById.get(nodeId), "nodeId is not a member");
+  String describeNodes(List<Integer> nodeIds) {
+    return nodeIds.stream().map(this::describeNode).collect(joining(", "));
+  }
+
+  private String describeNode(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    return "node %s (%s)".formatted(nodeId, peer == null ? "no address" : peer.getDescription());
   }
 
   @Override
   public void close() {
-    for (Peer peer : peersById.values()) {
-      peer.controlChannel.close();
-      peer.dataChannel.close();
-    }
+    peersById.values().forEach(Peer::close);
   }
 }

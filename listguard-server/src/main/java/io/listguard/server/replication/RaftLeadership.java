@@ -8,13 +8,14 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowBatchCodec;
 import io.listguard.server.storage.RowReader;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,25 @@ final class RaftLeadership implements Leadership {
     public void run(Status status) {
       resign("an append failed: " + status);
       appliedIndex.completeExceptionally(createError(ErrorCode.OUTCOME_UNKNOWN, "has ended"));
+    }
+  }
+
+  private final class Confirmation {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final Map<Integer, Boolean> replies = new ConcurrentHashMap<>(4);
+    private final Members members;
+
+    Confirmation(Members members) {
+      this.members = members;
+    }
+
+    void recordReply(int nodeId, boolean confirms) {
+      replies.put(nodeId, confirms);
+      if (members.hasQuorum(id -> replies.getOrDefault(id, false))) {
+        result.complete(null);
+      } else if (!members.hasQuorum(id -> replies.getOrDefault(id, true))) {
+        result.completeExceptionally(createError(ErrorCode.UNAVAILABLE, "has no quorum"));
+      }
     }
   }
 
@@ -91,34 +111,20 @@ final class RaftLeadership implements Leadership {
     if (end.isDone() || replica.getTerm() != term) {
       return CompletableFuture.failedFuture(createError(ErrorCode.UNAVAILABLE, "has ended"));
     }
-    List<Integer> followerIds = replica.getOtherMemberIds();
-    int requiredCount = replica.getQuorumSize() - 1;
-    if (requiredCount == 0) {
-      return CompletableFuture.completedFuture(null);
+    Members members = replica.getMembers();
+    var confirmation = new Confirmation(members);
+    for (int nodeId : members.allIds()) {
+      if (nodeId == host.config().nodeId()) {
+        confirmation.recordReply(nodeId, true);
+      } else {
+        var request = Peers.newRequest(RaftRequest.Type.GET_TERM, getGroupId());
+        Futures.addCallback(
+            host.peers().call(nodeId, request, node.getFallbackTimeout()),
+            reply -> confirmation.recordReply(nodeId, reply.getTerm() <= term),
+            failure -> confirmation.recordReply(nodeId, false));
+      }
     }
-    var confirmed = new CompletableFuture<Void>();
-    var successCount = new AtomicInteger();
-    var failureCount = new AtomicInteger();
-    Runnable countFailure =
-        () -> {
-          if (failureCount.incrementAndGet() > followerIds.size() - requiredCount) {
-            confirmed.completeExceptionally(createError(ErrorCode.UNAVAILABLE, "has no quorum"));
-          }
-        };
-    for (int followerId : followerIds) {
-      var request = Peers.newRequest(RaftRequest.Type.GET_TERM, getGroupId());
-      Futures.addCallback(
-          host.peers().call(followerId, request, node.getFallbackTimeout()),
-          reply -> {
-            if (reply.getTerm() > term) {
-              countFailure.run();
-            } else if (successCount.incrementAndGet() == requiredCount) {
-              confirmed.complete(null);
-            }
-          },
-          failure -> countFailure.run());
-    }
-    return confirmed;
+    return confirmation.result;
   }
 
   @Override

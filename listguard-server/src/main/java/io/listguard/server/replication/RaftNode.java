@@ -1,6 +1,9 @@
 package io.listguard.server.replication;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
@@ -56,10 +59,10 @@ final class RaftNode {
       RowStateMachine stateMachine,
       RpcFactoryAdapter.Sender sender,
       Path snapshotDirectory,
-      List<Integer> memberIds) {
+      List<Integer> initialMemberIds) {
     NodeOptions options = new RpcFactoryAdapter.Options(sender);
     options.setFsm(stateMachine);
-    options.setInitialConf(new Configuration(PeerIds.toPeerIds(memberIds)));
+    options.setInitialConf(new Configuration(PeerIds.toPeerIds(initialMemberIds)));
     options.setServiceFactory(
         new StorageFactoryAdapter(host.log(), groupId, stateMachine::getLastSnapshotId));
     options.setSnapshotUri(snapshotDirectory.toString());
@@ -142,6 +145,18 @@ final class RaftNode {
 
   void transferLeadership(int nodeId) {
     node.transferLeadershipTo(PeerIds.toPeerId(nodeId));
+  }
+
+  /** Returns whether the node is in the configuration at the end of its log. */
+  boolean isVoter() {
+    return node.getCurrentConf().contains(self);
+  }
+
+  /** Completes once {@code nodeIds} is the committed configuration. */
+  CompletableFuture<Void> changeMembers(List<Integer> nodeIds) {
+    var result = new CompletableFuture<Status>();
+    node.changePeers(new Configuration(PeerIds.toPeerIds(nodeIds)), result::complete);
+    return result.thenAccept(status -> checkState(status.isOk(), "%s", status));
   }
 
   /** Takes a snapshot, and truncates the log up to the previous one. Never fails. */

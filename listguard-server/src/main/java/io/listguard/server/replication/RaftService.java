@@ -6,11 +6,14 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MembershipChange;
+import io.listguard.protocol.wire.MembershipProgress;
 import io.listguard.server.replication.jraft.LibraryCalls;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaChecksums;
+import io.listguard.server.replication.proto.Topology;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -21,25 +24,33 @@ import java.util.concurrent.TimeUnit;
 
 /** Answers the requests of replication.proto. No method blocks. */
 final class RaftService {
-  private static final Duration CHECKSUM_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(5);
 
   private final HostContext host;
   private final Map<Integer, Replica> replicas;
+  private final TopologyCoordinator coordinator;
+  private final String zone;
 
-  RaftService(HostContext host, Map<Integer, Replica> replicas) {
+  RaftService(HostContext host, Map<Integer, Replica> replicas, TopologyCoordinator coordinator) {
     this.host = host;
     this.replicas = replicas;
+    this.coordinator = coordinator;
+    this.zone = host.config().settings().get(ReplicationSettings.ZONE);
   }
 
   CompletableFuture<RpcMessage<RaftResponse>> handleRequest(RpcMessage<RaftRequest> message) {
     RaftRequest request = message.message();
-    host.peers().checkRecipient(request);
+    host.peers().admitRequest(request);
     RaftResponse.Builder response = RaftResponse.newBuilder();
     if (host.failure().isDone()) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "The node has failed: " + host.failure().join());
     }
     if (request.getType() == RaftRequest.Type.PING) {
+      Topology topology = host.topology().get();
+      if (topology.getVersion() > request.getTopologyVersion()) {
+        response.setTopology(topology);
+      }
       return createReply(response.setNodeState(getNodeState()));
     }
     Replica replica = replicas.get(request.getGroupId());
@@ -55,12 +66,16 @@ final class RaftService {
       case GET_CHECKSUM ->
           replica
               .getChecksum(request.getLogIndex())
-              .orTimeout(CHECKSUM_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .orTimeout(ADMIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
               .thenCompose(checksum -> createReply(response.setChecksum(checksum)));
       case COMPARE_REPLICAS ->
           appendChecksumEntry(replica)
               .thenCompose(index -> collectChecksums(replica, index))
               .thenCompose(checksums -> createReply(response.setChecksums(checksums)));
+      case CHANGE_MEMBERS ->
+          coordinator
+              .changeMembers(request.getMembershipChange())
+              .thenCompose(progress -> createReply(response.setMembershipProgress(progress)));
       default ->
           replica
               .handleRequest(LibraryCalls.decodeRequest(message))
@@ -69,12 +84,14 @@ final class RaftService {
   }
 
   private NodeState getNodeState() {
-    NodeState.Builder state = NodeState.newBuilder();
+    NodeState.Builder state =
+        NodeState.newBuilder().setTopologyVersion(host.topology().get().getVersion()).setZone(zone);
     for (int groupId = 0; groupId < host.config().groupCount(); groupId++) {
       Replica replica = replicas.get(groupId);
       RaftLeadership leadership = replica == null ? null : replica.getLeadership();
       state.addLeaderTerms(leadership == null ? 0 : leadership.getTerm());
-      state.addEndedTerms(replica == null ? 0 : replica.getLastEndedTerm());
+      state.addEndedTerms(replica == null ? Long.MAX_VALUE : replica.getLastEndedTerm());
+      state.addSettledEpochs(replica == null ? 0 : replica.getSettledEpoch());
     }
     return state.build();
   }
@@ -86,12 +103,22 @@ final class RaftService {
   }
 
   CompletableFuture<ReplicaChecksums> compareReplicas(int groupId) {
+    return callLeader(Peers.newRequest(RaftRequest.Type.COMPARE_REPLICAS, groupId))
+        .thenApply(RaftResponse::getChecksums);
+  }
+
+  CompletableFuture<MembershipProgress> changeMembers(MembershipChange change) {
+    return callLeader(
+            Peers.newRequest(RaftRequest.Type.CHANGE_MEMBERS, TopologyCoordinator.GROUP_ID)
+                .setMembershipChange(change))
+        .thenApply(RaftResponse::getMembershipProgress);
+  }
+
+  private CompletableFuture<RaftResponse> callLeader(RaftRequest.Builder request) {
+    int groupId = request.getGroupId();
     int leaderId =
         findLeader(groupId).orElseThrow(() -> createUnavailableError(groupId, "has no leader"));
-    var request = Peers.newRequest(RaftRequest.Type.COMPARE_REPLICAS, groupId);
-    return host.peers()
-        .call(leaderId, request, CHECKSUM_TIMEOUT)
-        .thenApply(RaftResponse::getChecksums);
+    return host.peers().call(leaderId, request, ADMIN_TIMEOUT);
   }
 
   private static CompletableFuture<Long> appendChecksumEntry(Replica replica) {
@@ -103,7 +130,7 @@ final class RaftService {
   }
 
   private CompletableFuture<ReplicaChecksums> collectChecksums(Replica replica, long index) {
-    List<Integer> memberIds = replica.getMemberIds();
+    List<Integer> memberIds = replica.getMembers().targetIds();
     return Futures.mapAll(
             memberIds,
             nodeId ->
@@ -112,7 +139,7 @@ final class RaftService {
                         nodeId,
                         Peers.newRequest(RaftRequest.Type.GET_CHECKSUM, replica.getGroupId())
                             .setLogIndex(index),
-                        CHECKSUM_TIMEOUT))
+                        ADMIN_TIMEOUT))
         .thenApply(
             replies -> {
               var checksums = ReplicaChecksums.newBuilder().setLogIndex(index);

@@ -1,7 +1,5 @@
 package io.listguard.server.replication;
 
-import static java.util.stream.Collectors.joining;
-
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -17,11 +15,11 @@ import io.listguard.server.replication.ReplicaStatus.Role;
 import io.listguard.server.replication.jraft.RpcFactoryAdapter;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.RowStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +51,14 @@ final class Replica implements RpcFactoryAdapter.Sender {
 
   private final HostContext host;
   private final int groupId;
-  private final List<Integer> memberIds;
-  private final List<Integer> otherMemberIds;
+
   private final Path directory;
   private final RowStore rows;
   private final RowStateMachine stateMachine;
   private final RestartRule restartRule;
   private final RaftNode node;
   private final ElectionDriver elections;
+  private final MoveDriver moves;
   private final Executor appendExecutor;
   private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
@@ -70,23 +68,23 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private volatile long logHoldEndNanos = System.nanoTime();
   private volatile boolean tickRunning;
   private volatile boolean running;
+  private volatile boolean voter;
   private volatile boolean retiring;
   private volatile boolean stopped;
   private volatile @Nullable RaftLeadership lastLeadership;
   private volatile OptionalInt followedLeaderId = OptionalInt.empty();
 
-  /** Opens the rows. {@code memberIds} is in order of preference as the leader. */
-  Replica(HostContext host, int groupId, List<Integer> memberIds) {
+  /** Opens the rows. */
+  Replica(HostContext host, int groupId) {
     this.host = host;
     this.groupId = groupId;
-    this.memberIds = memberIds;
-    this.otherMemberIds = memberIds.stream().filter(id -> id != host.config().nodeId()).toList();
-    this.directory = host.config().directory().resolve("group-" + groupId);
+    this.directory = host.config().getGroupDirectory(groupId);
     this.rows = new RowStore(host.engine(), directory.resolve("rows"), host.failure()::complete);
     this.stateMachine = new RowStateMachine(this, rows, host);
     this.restartRule = new RestartRule(host, groupId);
     this.node = new RaftNode(host, groupId);
     this.elections = new ElectionDriver(this, node, host);
+    this.moves = new MoveDriver(node);
     this.appendExecutor = MoreExecutors.newSequentialExecutor(host.blockingExecutor());
   }
 
@@ -94,16 +92,16 @@ final class Replica implements RpcFactoryAdapter.Sender {
     return groupId;
   }
 
-  List<Integer> getMemberIds() {
-    return memberIds;
+  Members getMembers() {
+    return host.topology().getMembers(groupId);
   }
 
-  List<Integer> getOtherMemberIds() {
-    return otherMemberIds;
+  private List<Integer> listOtherMembers() {
+    return getMembers().listOthers(host.config().nodeId());
   }
 
-  int getQuorumSize() {
-    return memberIds.size() / 2 + 1;
+  long getSettledEpoch() {
+    return moves.getSettledEpoch();
   }
 
   long getTerm() {
@@ -112,7 +110,8 @@ final class Replica implements RpcFactoryAdapter.Sender {
 
   /** Starts the periodic work in the background, unless there is none or it is still running. */
   void scheduleTick() {
-    if (!tickRunning && !stopped && !(restartRule.checkRecovered() && elections.isIdle())) {
+    boolean isIdle = restartRule.isRecovered() && elections.isIdle() && !getMembers().isMoving();
+    if (!tickRunning && !stopped && !(isIdle && voter)) {
       tickRunning = true;
       host.blockingExecutor().execute(this::runTick);
     }
@@ -124,7 +123,9 @@ final class Replica implements RpcFactoryAdapter.Sender {
         startIfPermitted();
       }
       if (!stopped && running) {
+        refreshEligibility();
         elections.runTick();
+        advanceMove();
       }
     } catch (RuntimeException e) {
       host.failure().complete(e);
@@ -134,22 +135,41 @@ final class Replica implements RpcFactoryAdapter.Sender {
   }
 
   private void startIfPermitted() {
-    if (restartRule.needsStates() && otherMemberIds.stream().allMatch(host.peers()::isReachable)) {
-      Map<Integer, ReplicaState> states = host.peers().queryStates(groupId, otherMemberIds).join();
-      if (states.size() == otherMemberIds.size()) {
-        restartRule.acceptStates(states.values());
-      }
+    if (restartRule.needsStates()) {
+      restartRule.collectStates();
     }
     if (!restartRule.needsStates()) {
-      node.start(stateMachine, this, directory.resolve("snapshots"), memberIds);
+      // After the first epoch, a replica with an empty log gets its configuration from the leader.
+      Members members = getMembers();
+      List<Integer> initialIds = members.epoch() == 0 ? members.targetIds() : List.of();
+      node.start(stateMachine, this, directory.resolve("snapshots"), initialIds);
+      refreshEligibility();
       running = true;
     }
   }
 
+  private void refreshEligibility() {
+    restartRule.updateMark();
+    voter = node.isVoter();
+  }
+
+  private void advanceMove() {
+    Members members = getMembers();
+    RaftLeadership leadership = getLeadership();
+    if (leadership != null
+        && members.isMoving()
+        && (members.targetIds().contains(host.config().nodeId())
+            || !elections.transferLeadership(members.targetIds()))) {
+      moves.runTick(leadership, members);
+    }
+  }
+
   /** Returns whether the restart rule was restricting the replica. */
-  boolean confirmDisk() {
-    boolean wasRecovering = !restartRule.checkRecovered();
-    restartRule.confirmDisk();
+  synchronized boolean confirmDisk() {
+    boolean wasRecovering = !stopped && !restartRule.isRecovered();
+    if (wasRecovering) {
+      restartRule.confirmDisk();
+    }
     return wasRecovering;
   }
 
@@ -242,7 +262,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   }
 
   private boolean mayCampaign() {
-    return running && !retiring && !stopped && restartRule.checkRecovered();
+    return voter && !retiring && !stopped && restartRule.isRecovered();
   }
 
   /** Does not block. */
@@ -251,6 +271,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
         Comparators.max(
             restartRule.getLastSyncedEntry(), Objects.requireNonNull(lastSentEntry.get()));
     return ReplicaState.newBuilder()
+        .setEpoch(getMembers().epoch())
         .setTerm(getTerm())
         .setLastTerm(lastEntry.getTerm())
         .setLastIndex(lastEntry.getIndex())
@@ -358,14 +379,14 @@ final class Replica implements RpcFactoryAdapter.Sender {
         findLeader(),
         rows.getAppliedIndex(),
         state.lastIndex(),
-        memberIds,
+        getMembers().allIds(),
         getWaitReason());
   }
 
   private Role getRole() {
     if (stopped) {
       return Role.STOPPED;
-    } else if (!restartRule.checkRecovered()) {
+    } else if (!restartRule.isRecovered()) {
       return Role.RECOVERING;
     } else if (getLeadership() != null) {
       return Role.LEADER;
@@ -377,13 +398,10 @@ final class Replica implements RpcFactoryAdapter.Sender {
   }
 
   private String getWaitReason() {
-    String others = otherMemberIds.stream().map(host.peers()::describeNode).collect(joining(", "));
+    String others = host.peers().describeNodes(listOtherMembers());
     return switch (getRole()) {
       case STOPPED -> host.failure().thenApply(failure -> "failed: " + failure).getNow("closed");
-      case RECOVERING ->
-          restartRule.needsStates()
-              ? "the disk may be old, so every other replica must report its log: " + others
-              : "the log is behind that of another replica: " + others;
+      case RECOVERING -> restartRule.getWaitReason();
       case CANDIDATE -> "the election has not finished: " + others;
       case FOLLOWER -> findLeader().isEmpty() ? "no leader is reachable: " + others : "";
       case LEADER -> "";
@@ -393,7 +411,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   /** Stops campaigning, and returns whether a transfer of the leadership has started. */
   synchronized boolean retire() {
     retiring = true;
-    return getLeadership() != null && elections.transferLeadership(otherMemberIds);
+    return getLeadership() != null && elections.transferLeadership(listOtherMembers());
   }
 
   /** Stops sending and answering Raft messages. Does not block. */

@@ -2,7 +2,9 @@ package io.listguard.server.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -12,12 +14,21 @@ import io.listguard.common.Settings;
 import io.listguard.protocol.rpc.RpcHandler;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.MembershipChange;
+import io.listguard.protocol.wire.MembershipProgress;
 import io.listguard.protocol.wire.Principal;
+import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
+import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaChecksums;
+import io.listguard.server.replication.proto.Topology;
+import io.listguard.server.replication.topology.Members;
+import io.listguard.server.replication.topology.Topologies;
+import io.listguard.server.replication.topology.TopologyStore;
+import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,19 +62,22 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   private final Closer resources;
   private final long logBytes;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final TopologyCoordinator coordinator;
   private final RaftService service;
   private final ScheduledExecutorService ticker =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("replication-ticker"));
 
-  // Used by the ticker thread only.
+  // One maintenance task runs at a time.
+  private long appliedTopologyVersion = -1;
 
-  private CompletableFuture<Void> logCompaction = completedFuture(null);
+  private CompletableFuture<Void> maintenance = completedFuture(null);
 
   private ReplicaHost(HostContext context, Closer resources) {
     this.context = context;
     this.resources = resources;
     this.logBytes = context.config().settings().get(ReplicationSettings.LOG_SIZE);
-    this.service = new RaftService(context, replicas);
+    this.coordinator = new TopologyCoordinator(context, replicas);
+    this.service = new RaftService(context, replicas, coordinator);
   }
 
   /** Opens or creates the data directory. The host then answers state queries. */
@@ -110,7 +124,16 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
             settings.get(ReplicationSettings.BLOCK_CACHE_SIZE),
             settings.get(ReplicationSettings.WRITE_BUFFER_SIZE));
     resources.register(engine::close);
-    var peers = new Peers(config, transport);
+    var topology =
+        new TopologyStore(
+            config.directory().resolve("topology"),
+            Topologies.createInitial(
+                List.copyOf(config.peerAddresses().keySet()),
+                config.groupCount(),
+                config.replicationFactor()),
+            log::hasTerms,
+            failure::complete);
+    var peers = new Peers(config, transport, topology);
     resources.register(peers::close);
     ExecutorService executor = Executors.newCachedThreadPool(createThreadFactory("replication-%d"));
     resources.register(() -> stopExecutor(executor));
@@ -120,6 +143,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
         log,
         mark,
         engine,
+        topology,
         peers,
         RateLimiter.create(settings.get(ReplicationSettings.SNAPSHOT_RATE).doubleValue()),
         executor,
@@ -128,20 +152,47 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   private void openReplicas() {
-    ReplicationConfig config = context.config();
-    List<List<Integer>> groups =
-        Placement.assignReplicas(
-            List.copyOf(config.peerAddresses().keySet()),
-            config.groupCount(),
-            config.replicationFactor());
     resources.register(() -> runInParallel(replicas.values(), Replica::close));
-    runInParallel(
-        IntStream.range(0, groups.size())
-            .filter(groupId -> groups.get(groupId).contains(config.nodeId()))
-            .boxed()
-            .toList(),
-        groupId -> replicas.put(groupId, new Replica(context, groupId, groups.get(groupId))));
+    applyTopology();
     Futures.addCallback(context.failure(), this::stopReplicas, this::stopReplicas);
+  }
+
+  /** Opens the replicas that the topology assigns to this node, and deletes all others. */
+  private void applyTopology() {
+    Topology topology = context.topology().get();
+    if (topology.getVersion() == appliedTopologyVersion) {
+      return;
+    }
+    runInParallel(
+        IntStream.range(0, topology.getGroupsCount()).boxed().toList(),
+        groupId -> {
+          if (Members.of(topology.getGroups(groupId))
+              .allIds()
+              .contains(context.config().nodeId())) {
+            replicas.computeIfAbsent(groupId, id -> new Replica(context, id));
+          } else {
+            deleteReplica(groupId);
+          }
+        });
+    appliedTopologyVersion = topology.getVersion();
+  }
+
+  /** Keeps the term and vote. If the replica returns, the restart rule treats it as a lost disk. */
+  private void deleteReplica(int groupId) {
+    Replica replica = replicas.remove(groupId);
+    if (replica != null) {
+      replica.close();
+    }
+    context.mark().clearCurrent(groupId);
+    GroupState state = context.log().getState(groupId);
+    if (state.lastIndex() > 0) {
+      context.log().write(List.of(LogRecord.ofRange(groupId, GroupState.EMPTY)));
+    }
+    try {
+      DurableFiles.deleteDirectory(context.config().getGroupDirectory(groupId));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void stopReplicas(Throwable failure) {
@@ -157,11 +208,12 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
 
   private void runTick() {
     try {
-      context.peers().sendPings();
+      context.peers().refreshPeers();
+      coordinator.scheduleTick();
       replicas.values().forEach(Replica::scheduleTick);
-      if (logCompaction.isDone()) {
-        logCompaction.join();
-        logCompaction = CompletableFuture.runAsync(this::compactLog, context.blockingExecutor());
+      if (maintenance.isDone()) {
+        maintenance.join();
+        maintenance = CompletableFuture.runAsync(this::runMaintenance, context.blockingExecutor());
       }
     } catch (RuntimeException | Error e) {
       context.failure().complete(e);
@@ -169,7 +221,8 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   /** Takes one snapshot at a time, so that the flushes leave the disk to the log. */
-  private void compactLog() {
+  private void runMaintenance() {
+    applyTopology();
     for (Replica replica : replicas.values()) {
       if (!ticker.isShutdown() && replica.needsSnapshot(logBytes)) {
         replica.takeSnapshot().join();
@@ -213,6 +266,16 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return Futures.call(() -> service.compareReplicas(groupId));
   }
 
+  /** Starts a change, or reports its progress if it has started. Any node accepts it. */
+  public CompletableFuture<MembershipProgress> changeMembers(MembershipChange change) {
+    return Futures.call(() -> service.changeMembers(change));
+  }
+
+  /** Returns the current members. */
+  public ImmutableSortedMap<Integer, HostAndPort> getPeerAddresses() {
+    return context.peers().getAddresses();
+  }
+
   /** Completes when a sync, an apply or a read has failed and the replicas stop. */
   public CompletableFuture<Throwable> getFailure() {
     return context.failure().copy();
@@ -225,7 +288,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
       return;
     }
     stopExecutor(ticker);
-    logCompaction.exceptionally(failure -> null).join();
+    maintenance.exceptionally(failure -> null).join();
     try (resources) {
       runInParallel(replicas.values(), this::retireReplica);
       if (!context.failure().isDone()) {

@@ -13,7 +13,8 @@ import java.util.Map;
 /**
  * The identity of a node and its cluster.
  *
- * @param peerAddresses the peer port of every member, this node included, as this node reaches it
+ * @param peerAddresses the peer port of every member, this node included, as this node reaches it.
+ *     A new cluster is founded by these members
  * @param replicationFactor is capped at the number of members
  * @param settings the values of {@link ReplicationSettings}
  */
@@ -37,12 +38,15 @@ public record ReplicationConfig(
 
   /** Returns the values on which all members must agree. */
   String describeCluster() {
-    return "cluster=%s members=%s groups=%s replicas=%s"
-        .formatted(clusterId, peerAddresses.keySet(), groupCount, replicationFactor);
+    return "cluster=%s groups=%s replicas=%s".formatted(clusterId, groupCount, replicationFactor);
   }
 
   long computeFingerprint() {
     return Hashing.sha256().hashString(describeCluster(), UTF_8).asLong();
+  }
+
+  Path getGroupDirectory(int groupId) {
+    return directory.resolve("group-" + groupId);
   }
 
   public Path getMarkFile() {

@@ -36,6 +36,11 @@ public final class ReplicationSettings {
           "replication.mark-directory",
           "/dev/shm",
           "Holds the high-water mark. Must be in memory, never on a disk that can be restored.");
+  public static final Setting<String> ZONE =
+      Setting.ofString(
+          "replication.zone",
+          "",
+          "This node's failure zone. A group's replicas spread over as many zones as possible.");
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       new Setting<>(
           "storage.block-cache-size",
@@ -55,6 +60,7 @@ public final class ReplicationSettings {
           LOG_SIZE,
           SNAPSHOT_RATE,
           MARK_DIRECTORY,
+          ZONE,
           BLOCK_CACHE_SIZE,
           WRITE_BUFFER_SIZE);
 

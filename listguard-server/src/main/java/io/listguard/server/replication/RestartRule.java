@@ -6,7 +6,10 @@ import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.topology.Members;
+import io.listguard.server.replication.topology.Topologies;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * entry as its own in elections until its log has caught up.
  */
 final class RestartRule {
+  private final HostContext host;
   private final SharedLog log;
   private final HighWaterMark mark;
   private final int groupId;
@@ -28,6 +32,7 @@ final class RestartRule {
   private volatile @Nullable LogId requiredEntry;
 
   RestartRule(HostContext host, int groupId) {
+    this.host = host;
     this.log = host.log();
     this.mark = host.mark();
     this.groupId = groupId;
@@ -44,8 +49,58 @@ final class RestartRule {
     return requiredEntry == null;
   }
 
-  /** Takes the states of the other members, all requested after this process started. */
-  void acceptStates(Collection<ReplicaState> states) {
+  /** Asks the other members for their states, and accepts those if they are complete. Blocks. */
+  void collectStates() {
+    Members members = host.topology().getMembers(groupId);
+    List<Integer> requiredIds = listRequiredNodes(members);
+    if (!requiredIds.stream().allMatch(host.peers()::isReachable)) {
+      return;
+    }
+    Collection<ReplicaState> states =
+        host.peers().queryStates(groupId, requiredIds).join().values();
+    // Nodes that wait to be added must not found a group among themselves.
+    boolean isFounded =
+        log.getState(groupId).term() > 0
+            || states.stream().anyMatch(state -> state.getTerm() > 0)
+            || listUnreachableNodes().isEmpty();
+    // An old disk also has an old topology, so the members must agree on who the members are.
+    if (isFounded
+        && states.size() == requiredIds.size()
+        && states.stream().allMatch(state -> state.getEpoch() == members.epoch())
+        && members.allIds().contains(nodeId)
+        && members.equals(host.topology().getMembers(groupId))) {
+      acceptStates(states);
+    }
+  }
+
+  /** Excludes only an unreachable node that an operator removed and that is being replaced. */
+  private List<Integer> listRequiredNodes(Members members) {
+    return members.listOthers(nodeId).stream()
+        .filter(
+            id ->
+                members.targetIds().contains(id)
+                    || host.peers().isReachable(id)
+                    || !Topologies.isLeaving(host.topology().get(), id))
+        .toList();
+  }
+
+  private List<Integer> listUnreachableNodes() {
+    return Topologies.listNodes(host.topology().get()).stream()
+        .map(NodeRecord::getId)
+        .filter(id -> !host.peers().isReachable(id))
+        .toList();
+  }
+
+  String getWaitReason() {
+    return (needsStates()
+            ? "the disk may be old, so every other replica must report its log"
+            : "the log is behind that of another replica")
+        + "; unreachable: ["
+        + host.peers().describeNodes(listUnreachableNodes())
+        + "]";
+  }
+
+  private void acceptStates(Collection<ReplicaState> states) {
     long highestTerm = log.getState(groupId).term();
     var latestEntry = new LogId();
     for (ReplicaState state : states) {
@@ -62,12 +117,15 @@ final class RestartRule {
     return mark.isCurrent(groupId) || (required != null && lastEntry.compareTo(required) >= 0);
   }
 
-  /** Returns whether the log has caught up, and records that in the mark. */
-  boolean checkRecovered() {
-    if (!mark.isCurrent(groupId) && permitsCandidate(getLastSyncedEntry())) {
+  boolean isRecovered() {
+    return mark.isCurrent(groupId);
+  }
+
+  /** Ends the recovery if the log has caught up. */
+  void updateMark() {
+    if (permitsCandidate(getLastSyncedEntry())) {
       mark.setCurrent(groupId);
     }
-    return mark.isCurrent(groupId);
   }
 
   /** Lifts the rule on an operator's statement that the disk is current. */

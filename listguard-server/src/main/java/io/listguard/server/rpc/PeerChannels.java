@@ -1,7 +1,5 @@
 package io.listguard.server.rpc;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -21,20 +19,24 @@ import io.listguard.server.transaction.proto.PeerResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Calls other index nodes by node id. */
 public final class PeerChannels implements PeerTransport {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(3);
 
   /** Every operation waits for a timestamp, so those do not queue behind scans and bulk writes. */
-  private final ImmutableMap<Integer, RpcChannel> sequencerChannels;
+  private final Map<Integer, RpcChannel> sequencerChannels = new ConcurrentHashMap<>();
 
-  private final ImmutableMap<Integer, RpcChannel> generalChannels;
+  private final Map<Integer, RpcChannel> generalChannels = new ConcurrentHashMap<>();
+  private final RpcTransport transport;
+  private final Supplier<Map<Integer, HostAndPort>> addresses;
 
-  public PeerChannels(RpcTransport transport, Map<Integer, HostAndPort> addresses) {
-    Map<Integer, RpcChannel> newChannels = Maps.transformValues(addresses, transport::openChannel);
-    sequencerChannels = ImmutableMap.copyOf(newChannels);
-    generalChannels = ImmutableMap.copyOf(newChannels);
+  public PeerChannels(RpcTransport transport, Supplier<Map<Integer, HostAndPort>> addresses) {
+    this.transport = transport;
+    this.addresses = addresses;
   }
 
   @Override
@@ -56,14 +58,19 @@ public final class PeerChannels implements PeerTransport {
             });
   }
 
-  private static <T extends MessageLite> CompletableFuture<T> send(
+  private @Nullable RpcChannel openChannel(int nodeId) {
+    HostAndPort address = addresses.get().get(nodeId);
+    return address == null ? null : transport.openChannel(address);
+  }
+
+  private <T extends MessageLite> CompletableFuture<T> send(
       Map<Integer, RpcChannel> channels,
       int nodeId,
       RpcService service,
       MessageLite request,
       Parser<T> parser,
       Duration timeout) {
-    RpcChannel channel = channels.get(nodeId);
+    RpcChannel channel = channels.computeIfAbsent(nodeId, this::openChannel);
     return channel == null
         ? CompletableFuture.failedFuture(RpcException.neverSent("Unknown node " + nodeId))
         : channel

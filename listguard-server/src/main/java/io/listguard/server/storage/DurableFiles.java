@@ -27,6 +27,11 @@ public final class DurableFiles {
     }
   }
 
+  /** Creates or replaces {@code file} atomically. */
+  public static void writeFile(Path file, byte[] contents) throws IOException {
+    rename(Files.write(file.resolveSibling(file.getFileName() + ".new"), contents), file);
+  }
+
   /** Syncs {@code source} and atomically renames it. */
   public static void rename(Path source, Path target) throws IOException {
     sync(source);

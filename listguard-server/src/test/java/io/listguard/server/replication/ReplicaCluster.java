@@ -46,12 +46,7 @@ final class ReplicaCluster implements AutoCloseable {
   ReplicaCluster(Path directory, int nodeCount, int groupCount) throws IOException {
     this.directory = directory;
     this.groupCount = groupCount;
-    while (ports.size() < nodeCount) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      if (isPortFree(port)) {
-        ports.add(String.valueOf(port));
-      }
-    }
+    reservePorts(nodeCount);
     Files.writeString(
         directory.resolve("node.properties"),
         Settings.DEFAULTS
@@ -59,6 +54,20 @@ final class ReplicaCluster implements AutoCloseable {
             .with(ReplicationSettings.LOG_SIZE, "2MiB")
             .toPropertiesText());
     startNodes(IntStream.range(0, nodeCount).toArray());
+  }
+
+  /** Nodes that start after this call have {@code nodeCount} peers in their settings. */
+  void reservePorts(int nodeCount) throws IOException {
+    while (ports.size() < nodeCount) {
+      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      if (isPortFree(port)) {
+        ports.add(String.valueOf(port));
+      }
+    }
+  }
+
+  String getAddress(int nodeId) {
+    return "127.0.0.1:" + List.copyOf(ports).get(nodeId);
   }
 
   private static boolean isPortFree(int port) throws IOException {

@@ -14,6 +14,7 @@ import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.storage.RowBatch;
@@ -84,32 +85,40 @@ final class ReplicaProcess {
   }
 
   private CompletableFuture<String> runRequest(List<String> words) {
-    int groupId = words.size() > 1 ? Integer.parseInt(words.get(1)) : 0;
+    int id = words.size() > 1 ? Integer.parseInt(words.get(1)) : 0;
     return switch (words.get(0)) {
       case "start" -> runAction(host::start);
       case "confirm-disk" -> runAction(host::confirmDisk);
-      case "step-down" -> runAction(getLeadership(groupId)::stepDown);
+      case "step-down" -> runAction(getLeadership(id)::stepDown);
       case "start-load" -> runAction(this::startLoad);
       case "stop-load" -> runAction(() -> incrementing = false);
       case "roles" ->
           completedFuture(
               host.getStatus().stream().map(status -> status.role().name()).collect(joining(" ")));
-      case "term" -> completedFuture(String.valueOf(host.getStatus().get(groupId).term()));
-      case "wait-reason" -> completedFuture(host.getStatus().get(groupId).waitReason());
-      case "leader" -> completedFuture(String.valueOf(host.findLeader(groupId).orElse(-1)));
+      case "term" -> completedFuture(String.valueOf(host.getStatus().get(id).term()));
+      case "wait-reason" -> completedFuture(host.getStatus().get(id).waitReason());
+      case "leader" -> completedFuture(String.valueOf(host.findLeader(id).orElse(-1)));
       case "compare" ->
-          host.compareReplicas(groupId)
+          host.compareReplicas(id)
               .thenApply(
                   result ->
                       result.getChecksumsByNodeMap().values().stream()
                           .map(String::valueOf)
                           .collect(joining(" ")));
-      case "put" -> putRow(groupId, words.get(2), copyFromUtf8(words.get(3)));
-      case "fill" ->
-          putRow(groupId, words.get(2), createRandomValue(Integer.parseInt(words.get(3))));
-      case "get" -> readRow(getLeadership(groupId), words.get(2));
+      case "add" ->
+          changeMembers(
+              MembershipChange.newBuilder().setAddedNodeId(id).setAddedPeerAddress(words.get(2)));
+      case "remove" -> changeMembers(MembershipChange.newBuilder().setRemovedNodeId(id));
+      case "put" -> putRow(id, words.get(2), copyFromUtf8(words.get(3)));
+      case "fill" -> putRow(id, words.get(2), createRandomValue(Integer.parseInt(words.get(3))));
+      case "get" -> readRow(getLeadership(id), words.get(2));
       default -> throw new IllegalArgumentException("Unknown request " + words);
     };
+  }
+
+  private CompletableFuture<String> changeMembers(MembershipChange.Builder change) {
+    return host.changeMembers(change.build())
+        .thenApply(progress -> progress.getComplete() ? "ok" : "error: incomplete");
   }
 
   private static CompletableFuture<String> runAction(Runnable action) {

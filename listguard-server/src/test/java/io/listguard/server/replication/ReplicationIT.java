@@ -14,6 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class ReplicationIT {
   private static final int GROUP_COUNT = 6;
 
+  /** More writes per group than the log retains, so a node that misses them needs a snapshot. */
+  private static final int LOG_OVERFLOW_WRITE_COUNT = 500;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
@@ -48,29 +51,25 @@ final class ReplicationIT {
       startLoad(cluster, 0, 1, 2);
 
       cluster.killNodes(0);
-      awaitProgress(cluster);
+      awaitWrites(cluster, LOG_OVERFLOW_WRITE_COUNT);
       restartUnderLoad(cluster, 0);
 
       cluster.pauseNode(1);
-      awaitProgress(cluster);
+      awaitWrites(cluster, LOG_OVERFLOW_WRITE_COUNT);
       cluster.resumeNode(1);
 
       cluster.killNodes(2);
       cluster.eraseDisk(2);
-      awaitProgress(cluster);
+      awaitWrites(cluster, LOG_OVERFLOW_WRITE_COUNT);
       restartUnderLoad(cluster, 2);
       AWAIT.untilAsserted(() -> assertThat(cluster.getRoles(2)).doesNotContain("RECOVERING"));
 
       assertThat(cluster.stopNode(1)).isZero();
-      awaitProgress(cluster);
+      awaitWrites(cluster, LOG_OVERFLOW_WRITE_COUNT);
       cluster.killNodes(0, 2);
       restartUnderLoad(cluster, 0, 1, 2);
 
-      cluster.broadcastRequest("stop-load");
-      for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
-        cluster.assertReplicasEqual(groupId);
-      }
-      assertThat(cluster.readAcknowledgements()).doesNotHaveDuplicates();
+      assertNothingLost(cluster);
       for (int nodeId : new int[] {0, 1, 2}) {
         AWAIT.until(
             () -> Collections.frequency(cluster.getRoles(nodeId), "LEADER") == GROUP_COUNT / 3);
@@ -103,6 +102,56 @@ final class ReplicationIT {
     }
   }
 
+  @Test
+  void nodesAreAddedRemovedAndReplacedUnderLoad() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, GROUP_COUNT)) {
+      startLoad(cluster, 0, 1, 2);
+      awaitWrites(cluster, LOG_OVERFLOW_WRITE_COUNT);
+      // By their own settings, the three new nodes are the founders of three groups.
+      cluster.reservePorts(6);
+      restartUnderLoad(cluster, 3, 4, 5);
+      assertThat(cluster.getRoles(3)).containsOnly("RECOVERING");
+      assertThat(cluster.sendRequest(1, "remove 2")).contains("each group needs 3 nodes");
+
+      // The coordinator dies while replicas move.
+      assertThat(cluster.sendRequest(1, "add 3 " + cluster.getAddress(3))).contains("incomplete");
+      cluster.killNodes(0);
+      restartUnderLoad(cluster, 0);
+      cluster.awaitReply("add 4 " + cluster.getAddress(4));
+      assertThat(cluster.getRoles(4)).hasSizeBetween(3, 4);
+
+      cluster.killNodes(1);
+      cluster.awaitReply("remove 1");
+      cluster.awaitReply("remove 0");
+      AWAIT.untilAsserted(
+          () ->
+              assertThat(cluster.getDataDirectory(0)).isDirectoryNotContaining("glob:**/group-*"));
+
+      // A move to a node that has failed is undone.
+      AWAIT.until(
+          () -> cluster.sendRequest(2, "add 5 " + cluster.getAddress(5)).contains("incomplete"));
+      AWAIT.until(() -> !cluster.sendRequest(5, "roles").isEmpty());
+      cluster.killNodes(0, 5);
+      cluster.awaitReply("remove 5");
+
+      // With an empty disk, the node must also find out who the members are now.
+      cluster.killNodes(3);
+      cluster.eraseDisk(3);
+      restartUnderLoad(cluster, 3);
+      AWAIT.untilAsserted(
+          () -> assertThat(cluster.getRoles(3)).hasSize(GROUP_COUNT).doesNotContain("RECOVERING"));
+      assertNothingLost(cluster);
+    }
+  }
+
+  private static void assertNothingLost(ReplicaCluster cluster) throws IOException {
+    cluster.broadcastRequest("stop-load");
+    for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
+      cluster.assertReplicasEqual(groupId);
+    }
+    assertThat(cluster.readAcknowledgements()).doesNotHaveDuplicates();
+  }
+
   private static void restartUnderLoad(ReplicaCluster cluster, int... nodeIds) throws IOException {
     cluster.startNodes(nodeIds);
     startLoad(cluster, nodeIds);
@@ -112,11 +161,10 @@ final class ReplicationIT {
     for (int nodeId : nodeIds) {
       cluster.runRequest(nodeId, "start-load");
     }
-    awaitProgress(cluster);
+    awaitWrites(cluster, 50);
   }
 
-  /** Waits for more writes than the log retains, so a stopped node will need a snapshot. */
-  private static void awaitProgress(ReplicaCluster cluster) throws IOException {
+  private static void awaitWrites(ReplicaCluster cluster, int countPerGroup) throws IOException {
     int earlierCount = cluster.readAcknowledgements().size();
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       String prefix = "group " + groupId + " counter";
@@ -128,7 +176,7 @@ final class ReplicationIT {
                           .skip(earlierCount)
                           .filter(line -> line.startsWith(prefix))
                           .count()
-                      > 500);
+                      > countPerGroup);
     }
   }
 }

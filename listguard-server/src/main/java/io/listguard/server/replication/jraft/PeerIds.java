@@ -16,7 +16,8 @@ public final class PeerIds {
     return peerId.getPort();
   }
 
+  /** Sorts, because SOFAJRaft compares configurations as lists. */
   public static List<PeerId> toPeerIds(Collection<Integer> nodeIds) {
-    return nodeIds.stream().map(PeerIds::toPeerId).toList();
+    return nodeIds.stream().sorted().map(PeerIds::toPeerId).toList();
   }
 }

@@ -10,7 +10,7 @@ package io.listguard.server.replication.log;
  */
 public record GroupState(long term, int vote, long firstIndex, long lastIndex, long lastTerm) {
   public static final int NO_VOTE = -1;
-  static final GroupState EMPTY = new GroupState(0, NO_VOTE, 1, 0, 0);
+  public static final GroupState EMPTY = new GroupState(0, NO_VOTE, 1, 0, 0);
 
   public GroupState withVote(long newTerm, int newVote) {
     return new GroupState(newTerm, newVote, firstIndex, lastIndex, lastTerm);

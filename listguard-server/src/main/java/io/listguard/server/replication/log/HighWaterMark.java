@@ -57,6 +57,10 @@ public final class HighWaterMark {
     memory.put(FLAGS_OFFSET + groupId, (byte) 1);
   }
 
+  public void clearCurrent(int groupId) {
+    memory.put(FLAGS_OFFSET + groupId, (byte) 0);
+  }
+
   /** Clears every flag unless the log on disk is of the recorded run and reaches the mark. */
   void validate(long diskRunId, long diskPosition) {
     if (memory.getLong(RUN_ID_OFFSET) != diskRunId

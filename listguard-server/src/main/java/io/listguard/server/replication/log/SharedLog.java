@@ -117,6 +117,11 @@ public final class SharedLog implements Closeable {
     appendBatch(records);
   }
 
+  /** Returns whether any group has ever had a term. */
+  public boolean hasTerms() {
+    return groups.stream().anyMatch(group -> group.getState().term() > 0);
+  }
+
   public GroupState getState(int groupId) {
     return groups.get(groupId).getState();
   }

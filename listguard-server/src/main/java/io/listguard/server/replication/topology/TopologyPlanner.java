@@ -1,0 +1,201 @@
+package io.listguard.server.replication.topology;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.listguard.server.replication.proto.GroupRecord;
+import io.listguard.server.replication.proto.NodeRecord;
+import io.listguard.server.replication.proto.NodeState;
+import io.listguard.server.replication.proto.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Computes the next step towards a topology in which leaving nodes are empty, each group spans as
+ * many zones as it can, and replicas and leaders are spread evenly, in that order of priority.
+ */
+public final class TopologyPlanner {
+  private static final int MAX_CONCURRENT_MOVES = 3;
+
+  private record Move(
+      GroupRecord.Builder group,
+      List<Integer> targetIds,
+      boolean drains,
+      long zoneGain,
+      int loadGap) {
+    static final Comparator<Move> PRIORITY =
+        Comparator.comparing(Move::drains)
+            .thenComparingLong(Move::zoneGain)
+            .thenComparingInt(Move::loadGap)
+            // Moving different groups to different nodes leaves room to balance the leaders.
+            .thenComparingLong(move -> -move.group.getEpoch());
+
+    boolean isUseful() {
+      return drains || zoneGain > 0 || (zoneGain == 0 && loadGap > 1);
+    }
+  }
+
+  private final Topology.Builder topology;
+  private final List<GroupRecord.Builder> groups;
+  private final Map<Integer, NodeRecord.Builder> nodesById = new TreeMap<>();
+  private final Map<Integer, NodeState> reachableNodes;
+
+  private TopologyPlanner(Topology current, Map<Integer, NodeState> reachableNodes) {
+    this.topology = current.toBuilder();
+    this.groups = topology.getGroupsBuilderList();
+    this.reachableNodes = reachableNodes;
+    topology.getNodesBuilderList().forEach(node -> nodesById.put(node.getId(), node));
+  }
+
+  /** Returns a topology equal to {@code current} if there is nothing to do. */
+  public static Topology planNextStep(Topology current, Map<Integer, NodeState> reachableNodes) {
+    var planner = new TopologyPlanner(current, reachableNodes);
+    planner.finishMoves();
+    planner.updateNodes();
+    planner.startMoves();
+    if (planner.countMoves() == 0) {
+      planner.balanceLeaders();
+    }
+    return planner.topology.build();
+  }
+
+  private void finishMoves() {
+    for (int groupId = 0; groupId < groups.size(); groupId++) {
+      GroupRecord.Builder group = groups.get(groupId);
+      Members members = Members.of(group.build());
+      if (!members.isMoving()) {
+        continue;
+      }
+      if (isSettled(groupId, members.epoch())) {
+        setMembers(group, members.targetIds(), List.of());
+      } else if (members.targetIds().stream()
+              .anyMatch(
+                  id ->
+                      !members.previousIds().contains(id)
+                          && !isActive(id)
+                          && !reachableNodes.containsKey(id))
+          && !group.getReversed()) {
+        setMembers(group, members.previousIds(), members.targetIds());
+        group.setReversed(true);
+      }
+    }
+  }
+
+  private boolean isSettled(int groupId, long epoch) {
+    return reachableNodes.values().stream()
+        .anyMatch(node -> node.getSettledEpochs(groupId) == epoch);
+  }
+
+  private void updateNodes() {
+    Set<Integer> usedIds = new HashSet<>();
+    groups.forEach(group -> usedIds.addAll(Members.of(group.build()).allIds()));
+    for (NodeRecord.Builder node : nodesById.values()) {
+      NodeState state = reachableNodes.get(node.getId());
+      if (state != null) {
+        node.setZone(state.getZone());
+      }
+      if (node.getState() == NodeRecord.State.LEAVING && !usedIds.contains(node.getId())) {
+        node.setState(NodeRecord.State.REMOVED);
+      }
+    }
+  }
+
+  private void startMoves() {
+    while (countMoves() < MAX_CONCURRENT_MOVES) {
+      Optional<Move> best = listMoves().stream().filter(Move::isUseful).max(Move.PRIORITY);
+      if (best.isEmpty()) {
+        return;
+      }
+      GroupRecord.Builder group = best.get().group;
+      setMembers(group, best.get().targetIds, List.copyOf(group.getTargetIdsList()));
+    }
+  }
+
+  private List<Move> listMoves() {
+    Multiset<Integer> load = HashMultiset.create();
+    groups.forEach(group -> load.addAll(group.getTargetIdsList()));
+    List<Move> moves = new ArrayList<>();
+    for (GroupRecord.Builder group : groups) {
+      List<Integer> memberIds = group.getTargetIdsList();
+      long zoneCount = countZones(memberIds);
+      for (int toId : nodesById.keySet()) {
+        if (group.getPreviousIdsCount() > 0 || !isActive(toId) || memberIds.contains(toId)) {
+          continue;
+        }
+        for (Integer fromId : memberIds) {
+          List<Integer> targetIds = new ArrayList<>(memberIds);
+          targetIds.remove(fromId);
+          targetIds.add(toId);
+          if (reachableNodes.keySet().containsAll(targetIds)) {
+            long zoneGain = countZones(targetIds) - zoneCount;
+            int loadGap = load.count(fromId) - load.count(toId);
+            moves.add(new Move(group, targetIds, !isActive(fromId), zoneGain, loadGap));
+          }
+        }
+      }
+    }
+    return moves;
+  }
+
+  private void balanceLeaders() {
+    boolean changed;
+    do {
+      changed = false;
+      for (int nodeId : nodesById.keySet()) {
+        changed |= passLeadership(nodeId, countLeaderships(nodeId) - 2, new HashSet<>());
+      }
+    } while (changed);
+  }
+
+  /** Passes one leadership along a chain of groups to a node that leads at most {@code limit}. */
+  private boolean passLeadership(int nodeId, long limit, Set<Integer> visitedIds) {
+    if (!visitedIds.add(nodeId)) {
+      return false;
+    }
+    for (GroupRecord.Builder group : groups) {
+      for (int rank = 1;
+          group.getTargetIds(0) == nodeId && rank < group.getTargetIdsCount();
+          rank++) {
+        int successorId = group.getTargetIds(rank);
+        if (countLeaderships(successorId) <= limit
+            || passLeadership(successorId, limit, visitedIds)) {
+          group.setTargetIds(0, successorId).setTargetIds(rank, nodeId);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static void setMembers(
+      GroupRecord.Builder group, List<Integer> targetIds, List<Integer> previousIds) {
+    long epoch = group.getEpoch() + 1;
+    group.clear().setEpoch(epoch).addAllTargetIds(targetIds).addAllPreviousIds(previousIds);
+  }
+
+  private long countMoves() {
+    return groups.stream().filter(group -> group.getPreviousIdsCount() > 0).count();
+  }
+
+  private long countLeaderships(int nodeId) {
+    return groups.stream().filter(group -> group.getTargetIds(0) == nodeId).count();
+  }
+
+  private long countZones(List<Integer> nodeIds) {
+    return nodeIds.stream().map(nodeId -> getNode(nodeId).getZone()).distinct().count();
+  }
+
+  private boolean isActive(int nodeId) {
+    return getNode(nodeId).getState() == NodeRecord.State.ACTIVE;
+  }
+
+  private NodeRecord.Builder getNode(int nodeId) {
+    return Objects.requireNonNull(nodesById.get(nodeId));
+  }
+}

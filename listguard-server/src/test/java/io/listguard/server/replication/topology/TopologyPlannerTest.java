@@ -1,0 +1,122 @@
+package io.listguard.server.replication.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.listguard.protocol.wire.MembershipChange;
+import io.listguard.server.replication.proto.GroupRecord;
+import io.listguard.server.replication.proto.NodeRecord;
+import io.listguard.server.replication.proto.NodeState;
+import io.listguard.server.replication.proto.Topology;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+final class TopologyPlannerTest {
+  private static final int GROUP_COUNT = 19;
+
+  @Property
+  void initialTopologyIsBalancedAndStable(@ForAll @IntRange(min = 3, max = 15) int nodeCount) {
+    Topology topology = createTopology(nodeCount);
+    assertBalanced(topology);
+    assertThat(runPlanner(topology, 0)).isEqualTo(topology);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void everyChangeEndsBalanced(@ForAll Random random) {
+    Topology topology = createTopology(3);
+    for (int addedId = 3; addedId < 15; addedId++) {
+      List<Integer> nodeIds = listNodeIds(topology);
+      var change =
+          nodeIds.size() == 3 || random.nextInt(4) > 0
+              ? createAddition(addedId)
+              : MembershipChange.newBuilder();
+      if (random.nextInt(3) == 0) {
+        change.setRemovedNodeId(nodeIds.get(random.nextInt(nodeIds.size())));
+      }
+      topology = runPlanner(Topologies.changeMembers(topology, change.build()), 0);
+      assertBalanced(topology);
+      assertThat(Topologies.changeMembers(topology, change.build())).isEqualTo(topology);
+    }
+  }
+
+  @Property
+  void groupsSpanAllZones(@ForAll @IntRange(min = 1, max = 5) int nodesPerZone) {
+    for (GroupRecord group :
+        runPlanner(createTopology(3 * nodesPerZone), nodesPerZone).getGroupsList()) {
+      assertThat(group.getTargetIdsList())
+          .map(id -> id / nodesPerZone)
+          .containsExactlyInAnyOrder(0, 1, 2);
+    }
+  }
+
+  @Example
+  void invalidChangesAreRefused() {
+    assertRefused(createAddition(1), "cannot be used again");
+    assertRefused(createAddition(-1), "negative");
+    assertRefused(createAddition(3).setAddedPeerAddress("no-port"), "invalid peer address");
+    assertRefused(createAddition(3).setRemovedNodeId(3), "both added and removed");
+    assertRefused(MembershipChange.newBuilder().setRemovedNodeId(7), "not a member");
+    assertRefused(MembershipChange.newBuilder().setRemovedNodeId(0), "needs 3 nodes");
+  }
+
+  private static void assertRefused(MembershipChange.Builder change, String message) {
+    assertThatThrownBy(() -> Topologies.changeMembers(createTopology(3), change.build()))
+        .hasMessageContaining(message);
+  }
+
+  private static MembershipChange.Builder createAddition(int nodeId) {
+    return MembershipChange.newBuilder()
+        .setAddedNodeId(nodeId)
+        .setAddedPeerAddress("host" + nodeId + ":1");
+  }
+
+  private static Topology createTopology(int nodeCount) {
+    return Topologies.createInitial(IntStream.range(0, nodeCount).boxed().toList(), GROUP_COUNT, 3);
+  }
+
+  private static List<Integer> listNodeIds(Topology topology) {
+    return Topologies.listNodes(topology).stream().map(NodeRecord::getId).toList();
+  }
+
+  /** Settles every move at once. With {@code nodesPerZone} 0, no node has a zone. */
+  private static Topology runPlanner(Topology topology, int nodesPerZone) {
+    for (int step = 0; step < 100; step++) {
+      var state = NodeState.newBuilder();
+      topology.getGroupsList().forEach(group -> state.addSettledEpochs(group.getEpoch()));
+      Topology next =
+          TopologyPlanner.planNextStep(
+              topology,
+              Maps.toMap(
+                  listNodeIds(topology),
+                  id ->
+                      state.setZone(nodesPerZone == 0 ? "" : "zone" + id / nodesPerZone).build()));
+      if (next.equals(topology)) {
+        return next;
+      }
+      topology = next;
+    }
+    throw new AssertionError("The planner did not converge: " + topology);
+  }
+
+  private static void assertBalanced(Topology topology) {
+    List<List<Integer>> groups =
+        topology.getGroupsList().stream().map(group -> Members.of(group).allIds()).toList();
+    assertThat(groups).allSatisfy(ids -> assertThat(ids).hasSize(3).doesNotHaveDuplicates());
+    int nodeCount = listNodeIds(topology).size();
+    for (int nodeId : listNodeIds(topology)) {
+      assertThat(Topologies.isLeaving(topology, nodeId)).isFalse();
+      assertThat(groups)
+          .filteredOn(ids -> ids.contains(nodeId))
+          .hasSizeBetween(3 * GROUP_COUNT / nodeCount, 3 * GROUP_COUNT / nodeCount + 1);
+      assertThat(groups)
+          .filteredOn(ids -> ids.get(0) == nodeId)
+          .hasSizeBetween(GROUP_COUNT / nodeCount, GROUP_COUNT / nodeCount + 1);
+    }
+  }
+}
