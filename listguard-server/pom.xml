@@ -59,6 +59,13 @@
       <artifactId>listguard-simulator</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Netty prefers it to the JDK's slower TLS (journal/041-tokens-and-tls.md). -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

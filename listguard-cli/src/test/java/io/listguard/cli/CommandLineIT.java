@@ -138,6 +138,15 @@ class CommandLineIT {
   }
 
   @Test
+  void aPortConflictCreatesNoCluster() throws IOException {
+    assertFailure(
+        "listguard cluster start --directory second --base-port " + ports.getBasePort(),
+        1,
+        "is in use");
+    assertThat(LocalCluster.exists(directory.resolve("second"))).isFalse();
+  }
+
+  @Test
   void printsTheHadoopJarAndACompletionScript() throws IOException {
     assertThat(Path.of(readOutput("listguard classpath").strip())).isNotEmptyFile();
     assertThat(readOutput("source <(listguard completion); complete -p")).contains("listguard");

@@ -23,6 +23,7 @@ import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.rpc.Tls;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ErrorCode;
@@ -34,7 +35,6 @@ import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.Right;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.TokenSigner;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.URI;
@@ -139,10 +139,10 @@ class SecurityIT {
     return Request.newBuilder().setLookup(LookupRequest.newBuilder().setPath(path)).build();
   }
 
-  private static HttpResponse<String> getPage(String path, String token) {
+  private static HttpResponse<String> getPage(String path, String token) throws IOException {
     var uri = URI.create(cluster.getEnvironment().get("LISTGUARD_STATUS_URL") + path);
     return HttpClient.newBuilder()
-        .sslContext(((JdkSslContext) tls).context())
+        .sslContext(Tls.createJdkClientContext(node.get(TlsSettings.CA_CERTIFICATE).orElseThrow()))
         .build()
         .sendAsync(
             HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build(),
@@ -163,7 +163,7 @@ class SecurityIT {
   }
 
   @Test
-  void everyPortRefusesAMissingOrWrongToken() {
+  void everyPortRefusesAMissingOrWrongToken() throws IOException {
     String foreign = new TokenSigner("another cluster").createToken(TokenSigner.INDEX_NODE);
     HostAndPort peerAddress = node.get(NodeSettings.PEER_ADDRESS);
     Request lookup = createLookup("/");
@@ -278,7 +278,7 @@ class SecurityIT {
   }
 
   @Test
-  void aRequestAsLargeAsTheHeapIsRefused() {
+  void aRequestAsLargeAsTheHeapIsRefused() throws IOException {
     Request request = createLookup("/".repeat(128 << 20));
 
     assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> sendRequest(adminToken, request));

@@ -151,7 +151,12 @@ public final class ClusterBuilder {
           basePort != null
               ? basePort
               : resources.register(PortRange.reserveFreeRange()).getBasePort();
-      writeFiles(applyOverrides(createPlan(port).createSettings()));
+      Map<ClusterProcess, Settings> settings = applyOverrides(createPlan(port).createSettings());
+      // Once written, the ports would be kept by a second attempt with another base port.
+      for (var entry : settings.entrySet()) {
+        entry.getKey().checkPortsFree(entry.getValue());
+      }
+      writeFiles(settings);
       return new LocalCluster(directory, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();

@@ -121,11 +121,7 @@ public final class ClusterProcess {
     if (isRunning()) {
       return;
     }
-    for (HostAndPort address : role.getListenAddresses(getSettings())) {
-      if (!PortRange.isFree(address.getPort())) {
-        throw new IOException("Cannot start " + name + ": " + address + " is in use");
-      }
-    }
+    checkPortsFree(getSettings());
     var builder = new ProcessBuilder(System.getProperty("java.home") + "/bin/java");
     Files.readAllLines(getJvmOptionsFile()).stream()
         .map(String::strip)
@@ -149,6 +145,14 @@ public final class ClusterProcess {
     child = started;
     started.getOutputStream().close();
     PrivateFiles.writeText(getPidFile(), started.pid() + "\n");
+  }
+
+  void checkPortsFree(Settings settings) throws IOException {
+    for (HostAndPort address : role.getListenAddresses(settings)) {
+      if (!PortRange.isFree(address.getPort())) {
+        throw new IOException("Cannot start " + name + ": " + address + " is in use");
+      }
+    }
   }
 
   private static String getAbsoluteClassPath() {

@@ -4,16 +4,18 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
+import io.listguard.protocol.rpc.Tls;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import io.listguard.simulator.SimulatorSettings;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 
 /** The kinds of process in a cluster. Each depends on those before it. */
@@ -98,9 +100,9 @@ public enum ProcessRole {
     String url =
         ClientFiles.getScheme(settings) + settings.get(NodeSettings.HTTP_ADDRESS) + "/ready";
     var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure
-        && TlsSettings.createClientContext(settings) instanceof JdkSslContext tls) {
-      secure.setSSLSocketFactory(tls.context().getSocketFactory());
+    Optional<Path> authority = settings.get(TlsSettings.CA_CERTIFICATE);
+    if (connection instanceof HttpsURLConnection secure && authority.isPresent()) {
+      secure.setSSLSocketFactory(Tls.createJdkClientContext(authority.get()).getSocketFactory());
     }
     connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
     try {

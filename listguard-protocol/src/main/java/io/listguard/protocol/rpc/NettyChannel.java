@@ -240,7 +240,8 @@ final class NettyChannel implements RpcChannel {
         abort("no heartbeat for " + (silentTicks - 1) * TimeoutTicker.TICK_MILLIS + " ms");
         return;
       }
-      if (established && silentTicks == 2) {
+      // An earlier ping would add much load to a server whose replies are merely slow.
+      if (established && silentTicks == heartbeatTimeoutTicks / 3) {
         writer.writeEmptyFrame(FrameHeader.PING);
       }
       if (isHandshakeOverdue()) {

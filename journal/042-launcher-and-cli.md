@@ -1,0 +1,22 @@
+# The launcher and the command line
+
+## Finding a process again
+
+`cluster start` and `cluster stop` run in new JVMs, and a pid file may name a pid that was reused. A process
+counts as ours only if its command line ends with its settings file. `ProcessHandle.info()` reads just 4 KiB of it,
+which a test's class path exceeds, so the class path travels in `CLASSPATH`.
+
+Every killed node left RocksDB's native library in `/tmp`. The launcher now has it extracted into the process's
+directory, where the next start replaces it.
+
+## Start-up time
+
+CPU time of `listguard ls`, two runs each on a heavily loaded machine:
+
+| JVM options | user + system |
+| --- | --- |
+| C1 only and the serial collector (chosen) | 1.10 s, 1.20 s |
+| the same with an AppCDS archive | 0.93 s, 0.86 s |
+
+JDK 17 cannot create the archive automatically, and it fits only one JDK build and one set of jars. A quarter of a
+second did not justify a cache that the script would have to maintain.
