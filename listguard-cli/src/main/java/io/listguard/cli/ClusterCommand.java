@@ -78,7 +78,7 @@ final class ClusterCommand {
     int storeNodeCount = 2;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int gatewayCount = 0;
+    int gatewayCount = 1;
 
     @Override
     public Integer call() throws IOException {

@@ -136,4 +136,13 @@ public final class Settings {
         .sorted()
         .collect(Collectors.joining());
   }
+
+  /** Loads the file that the arguments of a main method name. */
+  public static Settings loadFromArguments(
+      String[] arguments, Collection<? extends Setting<?>> declarations) throws IOException {
+    if (arguments.length != 2 || !arguments[0].equals("--config")) {
+      throw new IllegalArgumentException("Expected the arguments --config FILE");
+    }
+    return load(Path.of(arguments[1]), declarations);
+  }
 }

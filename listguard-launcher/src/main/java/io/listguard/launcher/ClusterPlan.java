@@ -6,8 +6,13 @@ import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Settings;
 import io.listguard.common.Units;
+import io.listguard.gateway.GatewaySettings;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Right;
 import io.listguard.server.NodeSettings;
+import io.listguard.server.rpc.TokenSigner;
 import io.listguard.simulator.SimulatorSettings;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,6 +28,12 @@ final class ClusterPlan {
   static final int MAX_PER_ROLE = 32;
 
   private static final String BUCKET = "data";
+  private static final Principal GATEWAY_PRINCIPAL =
+      Principal.newBuilder()
+          .setTokenId("gateway")
+          .setName("gateway")
+          .addGrants(Grant.newBuilder().setRight(Right.RIGHT_WRITE).setPath("/"))
+          .build();
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path directory;
@@ -56,7 +67,7 @@ final class ClusterPlan {
         result.put(
             process,
             switch (role) {
-              case GATEWAY -> empty;
+              case GATEWAY -> addGatewaySettings(empty, index);
               case STORE -> addStoreSettings(empty, index);
               case INDEX -> addIndexSettings(empty, index);
             });
@@ -95,6 +106,17 @@ final class ClusterPlan {
         .with(
             SimulatorSettings.LATE_REQUEST_DELAY,
             Units.formatDuration(Duration.ofMillis(getLongestRequest().toMillis() / 2)));
+  }
+
+  private Settings addGatewaySettings(Settings base, int index) {
+    String endpoints =
+        IntStream.range(0, getHosts(ProcessRole.INDEX).size())
+            .mapToObj(id -> formatAddress(ProcessRole.INDEX, id, 0))
+            .collect(joining(","));
+    return addStoreAccess(base)
+        .with(GatewaySettings.ADDRESS, formatAddress(ProcessRole.GATEWAY, index, 0))
+        .with(GatewaySettings.ENDPOINTS, endpoints)
+        .with(GatewaySettings.TOKEN, new TokenSigner(clusterSecret).createToken(GATEWAY_PRINCIPAL));
   }
 
   private Settings addAccount(Settings base) {

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
+import io.listguard.gateway.GatewaySettings;
 import io.listguard.protocol.rpc.Tls;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
@@ -29,7 +30,7 @@ public enum ProcessRole {
   /** Returns every setting that the file of such a process may contain. */
   public List<Setting<?>> getDeclarations() {
     return switch (this) {
-      case GATEWAY -> List.of();
+      case GATEWAY -> GatewaySettings.ALL;
       case STORE -> SimulatorSettings.ALL;
       case INDEX -> NodeSettings.ALL;
     };
@@ -46,7 +47,7 @@ public enum ProcessRole {
   /** Returns the addresses of a process, the one for its clients first. */
   public List<HostAndPort> getListenAddresses(Settings settings) {
     return switch (this) {
-      case GATEWAY -> List.of();
+      case GATEWAY -> List.of(settings.get(GatewaySettings.ADDRESS));
       case STORE ->
           List.of(
               settings.get(SimulatorSettings.ADDRESS),

@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.SignatureV4;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -43,7 +44,7 @@ record RequestHead(
     }
     return new RequestHead(
         request.method().name(),
-        target.rawPath(),
+        SignatureV4.PATH_ESCAPER.escape(target.path()),
         components.length > 1 ? components[1] : "",
         key,
         parameters,
@@ -99,6 +100,14 @@ record RequestHead(
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED,
           method + " with the parameters " + parameters.keySet() + " is not supported");
+    }
+    // Ignoring a condition would change an object that the caller meant to protect.
+    if ((operation == S3Operation.DELETE && headers.contains("if-match"))
+        || (operation == S3Operation.RENAME
+            && headers.names().stream()
+                .anyMatch(name -> name.matches("(?i)x-amz-rename-source-if-.*|if-.*-since")))) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED, operation + " does not support this condition");
     }
     return operation;
   }

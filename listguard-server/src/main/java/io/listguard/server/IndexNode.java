@@ -44,7 +44,6 @@ import io.listguard.server.transaction.proto.PeerRequest;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,10 +71,8 @@ public final class IndexNode {
 
   /** Runs a node until the JVM is told to exit or the node's disk fails. */
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 2 || !arguments[0].equals("--config")) {
-      throw new IllegalArgumentException("Expected the arguments --config FILE");
-    }
-    var node = new IndexNode(Settings.load(Path.of(arguments[1]), NodeSettings.ALL));
+
+    var node = new IndexNode(Settings.loadFromArguments(arguments, NodeSettings.ALL));
     node.start();
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
     LOG.error("Exiting after a storage failure", node.replicas.getFailure().join());

@@ -36,10 +36,8 @@ public final class Simulator {
   private final Shard shard;
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    if (arguments.length != 2 || !arguments[0].equals("--config")) {
-      throw new IllegalArgumentException("Expected the arguments --config FILE");
-    }
-    new Simulator(Settings.load(Path.of(arguments[1]), SimulatorSettings.ALL)).start();
+
+    new Simulator(Settings.loadFromArguments(arguments, SimulatorSettings.ALL)).start();
     Thread.currentThread().join();
   }
 

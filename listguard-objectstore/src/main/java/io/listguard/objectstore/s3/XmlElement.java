@@ -19,6 +19,7 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
     }
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    factory.setProperty("jdk.xml.maxElementDepth", 16);
     try {
       XMLStreamReader reader =
           factory.createXMLStreamReader(new ByteArrayInputStream(document, start, document.length));

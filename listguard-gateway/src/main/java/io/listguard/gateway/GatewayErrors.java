@@ -1,0 +1,70 @@
+package io.listguard.gateway;
+
+import io.listguard.client.ListGuardException;
+import io.listguard.client.NotAppliedException;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.S3Exception;
+import io.listguard.s3api.S3Exception.Code;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Maps failures of the index and of the store to S3's error codes. */
+final class GatewayErrors {
+  private GatewayErrors() {}
+
+  static <T> CompletableFuture<T> translate(Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> result =
+        Futures.recover(
+            Futures.call(call),
+            ListGuardException.class,
+            failure -> {
+              throw new S3Exception(
+                  getCode(failure.getCode()), String.valueOf(failure.getMessage()));
+            });
+    return Futures.recover(
+        result,
+        ObjectStoreException.class,
+        failure -> {
+          throw new S3Exception(getCode(failure.getKind()), String.valueOf(failure.getMessage()));
+        });
+  }
+
+  /** Replaces a failure that has one of {@code codes} with an empty result. */
+  static <T> CompletableFuture<Optional<T>> ignore(CompletableFuture<T> call, ErrorCode... codes) {
+    return Futures.recover(
+        call.thenApply(Optional::of),
+        NotAppliedException.class,
+        failure ->
+            List.of(codes).contains(failure.getCode())
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static Code getCode(ErrorCode code) {
+    return switch (code) {
+      case NOT_FOUND -> Code.NO_SUCH_KEY;
+      case ALREADY_EXISTS, PRECONDITION_FAILED -> Code.PRECONDITION_FAILED;
+      case INVALID_ARGUMENT -> Code.INVALID_ARGUMENT;
+      case NOT_A_DIRECTORY, IS_A_DIRECTORY, DIRECTORY_NOT_EMPTY, SNAPSHOT_EXPIRED, LIMIT_EXCEEDED ->
+          Code.INVALID_REQUEST;
+      case LEASE_EXPIRED -> Code.NO_SUCH_UPLOAD;
+      case UNAUTHENTICATED, PERMISSION_DENIED -> Code.ACCESS_DENIED;
+      case OVERLOADED -> Code.SLOW_DOWN;
+      case OUTCOME_UNKNOWN, INTERNAL -> Code.INTERNAL_ERROR;
+      default -> Code.SERVICE_UNAVAILABLE;
+    };
+  }
+
+  private static Code getCode(ObjectStoreException.Kind kind) {
+    return switch (kind) {
+      case NO_SUCH_UPLOAD -> Code.NO_SUCH_UPLOAD;
+      case REJECTED -> Code.INVALID_PART;
+      case THROTTLED -> Code.SLOW_DOWN;
+      default -> Code.SERVICE_UNAVAILABLE;
+    };
+  }
+}
