@@ -16,7 +16,10 @@ import io.listguard.server.replication.jraft.RpcFactoryAdapter;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.topology.Members;
+import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.RowStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +55,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private final HostContext host;
   private final int groupId;
 
-  private final Path directory;
+  private final Path snapshotDirectory;
   private final RowStore rows;
   private final RowStateMachine stateMachine;
   private final RestartRule restartRule;
@@ -78,8 +81,15 @@ final class Replica implements RpcFactoryAdapter.Sender {
   Replica(HostContext host, int groupId) {
     this.host = host;
     this.groupId = groupId;
-    this.directory = host.config().getGroupDirectory(groupId);
+    Path directory = host.config().getGroupDirectory(groupId);
+    this.snapshotDirectory = directory.resolve("snapshots");
+    try {
+      DurableFiles.createDirectories(snapshotDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     this.rows = new RowStore(host.engine(), directory.resolve("rows"), host.failure()::complete);
+
     this.stateMachine = new RowStateMachine(this, rows, host);
     this.restartRule = new RestartRule(host, groupId);
     this.node = new RaftNode(host, groupId);
@@ -142,7 +152,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
       // After the first epoch, a replica with an empty log gets its configuration from the leader.
       Members members = getMembers();
       List<Integer> initialIds = members.epoch() == 0 ? members.targetIds() : List.of();
-      node.start(stateMachine, this, directory.resolve("snapshots"), initialIds);
+      node.start(stateMachine, this, snapshotDirectory, initialIds);
       refreshEligibility();
       running = true;
     }

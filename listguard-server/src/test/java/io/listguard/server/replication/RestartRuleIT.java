@@ -131,11 +131,16 @@ final class RestartRuleIT {
     cluster.awaitReply("put 0 key newest");
     cluster.killNodes(B, C);
     cluster.restoreDisk(B);
+    cluster.launchNode(C);
     cluster.startNodes(B);
+    long forgottenTerm = Long.parseLong(cluster.sendRequest(C, "term 0"));
 
     cluster.resumeNode(A);
+    AWAIT.until(() -> !cluster.sendRequest(B, "wait-reason 0").contains("disk may be old"));
+    assertThat(Long.parseLong(cluster.sendRequest(B, "term 0")))
+        .isGreaterThanOrEqualTo(forgottenTerm);
     assertUnavailable(ELECTION_TIME);
-    cluster.startNodes(C);
+    cluster.runRequest(C, "start");
     assertValue("newest");
   }
 
