@@ -46,9 +46,7 @@ final class Findings {
   /** Checks the history of {@code subtree}, and saves it if a check fails. */
   void checkSubtree(Subtree subtree) {
     List<Operation> operations = subtree.history().getOperations();
-    operations.stream()
-        .filter(operation -> operation.clientId() >= 0)
-        .forEach(this::countOperation);
+    operations.stream().filter(Operation::wasSent).forEach(this::countOperation);
     List<Violation> found =
         Stream.of(
                 LinearizabilityChecker.checkHistory(operations),

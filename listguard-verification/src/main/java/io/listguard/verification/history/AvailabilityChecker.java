@@ -23,7 +23,7 @@ public final class AvailabilityChecker {
   public static Optional<Violation> checkRefusals(
       List<Operation> operations, List<Outage> outages) {
     return operations.stream()
-        .filter(operation -> operation.result().isAnswer())
+        .filter(operation -> operation.wasSent() && operation.result().isAnswer())
         .filter(operation -> outages.stream().anyMatch(o -> o.containsOperation(operation)))
         .findFirst()
         .map(

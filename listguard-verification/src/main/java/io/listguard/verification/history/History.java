@@ -14,8 +14,6 @@ import java.util.function.LongSupplier;
  * advance between them, as in a simulation.
  */
 public final class History {
-  private static final int SETUP_CLIENT_ID = -1;
-
   private final LongSupplier nanoClock;
   private final List<Operation> operations = new ArrayList<>();
   private final Map<ListedEntry, ListedEntry> internedEntries = new HashMap<>();
@@ -35,7 +33,7 @@ public final class History {
 
   /** Records initial state, such as an ancestor directory or an object that was in the bucket. */
   public void addExisting(Call.Mutation mutation) {
-    startCall(SETUP_CLIENT_ID, mutation).accept(new Result.Applied());
+    startCall(Operation.NO_CLIENT, mutation).accept(new Result.Applied());
   }
 
   /** Returns the operations in order of their start. */

@@ -5,6 +5,13 @@ public record Operation(int clientId, long startNanos, long endNanos, Call call,
   /** The {@code endNanos} of a call that has not returned. */
   public static final long NOT_RETURNED = Long.MAX_VALUE;
 
+  /** The {@code clientId} of an operation that only describes the initial state. */
+  static final int NO_CLIENT = -1;
+
+  public boolean wasSent() {
+    return clientId != NO_CLIENT;
+  }
+
   @Override
   public String toString() {
     return startNanos + ".." + endNanos + " client " + clientId + " " + call + " -> " + result;

@@ -28,6 +28,14 @@ class AvailabilityCheckerTest {
   }
 
   @Test
+  void ignoresInitialStateRecordedWithinOutage() {
+    var history = new History(() -> 15);
+    history.addExisting(new Call.CreateDirectory("/d"));
+    List<Outage> outages = List.of(new Outage(10, 20));
+    assertThat(AvailabilityChecker.checkRefusals(history.getOperations(), outages)).isEmpty();
+  }
+
+  @Test
   void rejectsCallUntilItReturns() {
     var history = new History(() -> 0);
     Duration timeout = Duration.ofSeconds(1);
