@@ -67,6 +67,12 @@ public final class Futures {
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Like {@link #mapAll}, for actions whose results are not needed. */
+  public static <I, T> CompletableFuture<Void> runAll(
+      Collection<I> inputs, Function<? super I, CompletableFuture<T>> action) {
+    return mapAll(inputs, action).thenRun(() -> {});
+  }
+
   /** Handles failures of one type and propagates the others. */
   public static <T, E extends Throwable> CompletableFuture<T> recover(
       CompletableFuture<T> future, Class<E> type, Function<E, CompletableFuture<T>> handler) {

@@ -151,6 +151,7 @@ public final class IndexNode {
             settings.get(NodeSettings.CLIENT_ADDRESS),
             replicas,
             services.getTransactions(),
+            services.getReconciler(),
             hotDirectories,
             metrics);
     var status =

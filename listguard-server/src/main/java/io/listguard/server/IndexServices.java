@@ -72,7 +72,8 @@ public final class IndexServices implements AutoCloseable {
             settings.get(NodeSettings.LONGEST_REQUEST));
     var listener = new ReconcilerListener(scheduler, transactions.getIndex(), reconcilerConfig);
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
-    reconciler = new Reconciler(listener);
+    reconciler =
+        new Reconciler(listener, namespace, retryingStore, transactions::isLeader, metrics);
     listings =
         new ListingService(scheduler, namespace, ListingConfig.from(settings, transactionConfig));
   }
@@ -105,6 +106,11 @@ public final class IndexServices implements AutoCloseable {
   /** Starts the background work. */
   public void start() {
     transactions.start();
+    reconciler.start();
+  }
+
+  public Reconciler getReconciler() {
+    return reconciler;
   }
 
   /** Returns the receiver of this node's leaderships and of its peers' requests. */
@@ -136,18 +142,22 @@ public final class IndexServices implements AutoCloseable {
           toReply(
               namespace.resolve(NamespacePath.parse(request.getResolve().getPath())),
               Response.Builder::setResolve);
-      case MUTATION ->
-          toReply(
-              namespace.mutate(request.getMutation(), principal.getTokenId()),
-              Response.Builder::setMutation);
+      case MUTATION -> {
+        reconciler.checkBucketOwnership();
+        yield toReply(
+            namespace.mutate(request.getMutation(), principal.getTokenId()),
+            Response.Builder::setMutation);
+      }
       case LIST ->
           listings
               .list(request.getList())
               .thenApply(
-                  reply ->
-                      new RpcMessage<>(
-                          Response.newBuilder().setList(reply.message()).build(),
-                          reply.attachments()));
+                  reply -> {
+                    reconciler.recordListing(request.getList().getPath());
+                    return new RpcMessage<>(
+                        Response.newBuilder().setList(reply.message()).build(),
+                        reply.attachments());
+                  });
       case OVERLAY ->
           toReply(
               reconciler.handleRequest(request.getOverlay(), principal.getTokenId()),
@@ -166,6 +176,7 @@ public final class IndexServices implements AutoCloseable {
 
   @Override
   public void close() {
+    reconciler.close();
     transactions.close();
   }
 }

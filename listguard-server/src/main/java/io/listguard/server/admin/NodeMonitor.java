@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.replication.ReplicaStatus;
 import io.listguard.server.transaction.TransactionService;
@@ -27,6 +28,7 @@ public final class NodeMonitor {
   private final HostAndPort clientAddress;
   private final ReplicaHost replicas;
   private final TransactionService transactions;
+  private final Reconciler reconciler;
   private final HotDirectories hotDirectories;
   private final MeterRegistry metrics;
   private volatile IntSupplier connectionCount = () -> 0;
@@ -35,11 +37,13 @@ public final class NodeMonitor {
       HostAndPort clientAddress,
       ReplicaHost replicas,
       TransactionService transactions,
+      Reconciler reconciler,
       HotDirectories hotDirectories,
       MeterRegistry metrics) {
     this.clientAddress = clientAddress;
     this.replicas = replicas;
     this.transactions = transactions;
+    this.reconciler = reconciler;
     this.hotDirectories = hotDirectories;
     this.metrics = metrics;
   }
@@ -73,6 +77,7 @@ public final class NodeMonitor {
         .filter(replica -> !replica.waitReason().isEmpty())
         .collect(groupingBy(ReplicaStatus::waitReason, TreeMap::new, counting()))
         .forEach((reason, count) -> status.addWarnings(count + " replicas: " + reason));
+    reconciler.fillStatus(status);
     return status.build();
   }
 

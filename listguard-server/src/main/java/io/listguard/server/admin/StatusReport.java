@@ -1,8 +1,10 @@
 package io.listguard.server.admin;
 
 import io.listguard.common.Units;
+import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.ReconcilerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +27,11 @@ public record StatusReport(String summary, List<Section> sections) {
                 Units.formatDuration(Duration.ofMillis(status.getLagBoundMillis())));
     return new StatusReport(
         summary,
-        Stream.of(describeWarnings(status), describeNodes(status), describeHotDirectories(status))
+        Stream.of(
+                describeWarnings(status),
+                describeNodes(status),
+                describeBacklogs(status),
+                describeHotDirectories(status))
             .filter(section -> !section.rows.isEmpty())
             .toList());
   }
@@ -63,6 +69,40 @@ public record StatusReport(String summary, List<Section> sections) {
         node.getConnectionCount(),
         (node.getLeadsSequencer() ? "sequencer, partitions " : "partitions ")
             + node.getLedPartitionsList());
+  }
+
+  private static Section describeBacklogs(ClusterStatus status) {
+    return new Section(
+        "Reconciler",
+        List.of(
+            "Node",
+            "Names",
+            "Claims",
+            "Released",
+            "Directories",
+            "Imports",
+            "Overdue",
+            "Tombstones pruned",
+            "Lag violations"),
+        status.getNodesList().stream()
+            .filter(NodeStatus::hasReconciler)
+            .map(StatusReport::describeBacklog)
+            .toList());
+  }
+
+  private static List<String> describeBacklog(NodeStatus node) {
+    ReconcilerStatus reconciler = node.getReconciler();
+    Backlog backlog = reconciler.getBacklog();
+    return createRow(
+        node.getNodeId(),
+        backlog.getNameCount(),
+        backlog.getClaimCount(),
+        backlog.getReleasedObjectCount(),
+        backlog.getDirectoryCount(),
+        backlog.getImportCount(),
+        reconciler.getBacklogAgeSeconds() + "s",
+        reconciler.getPrunedTombstoneCount(),
+        reconciler.getLagViolationCount());
   }
 
   private static Section describeHotDirectories(ClusterStatus status) {

@@ -2,6 +2,7 @@ package io.listguard.server.listing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;

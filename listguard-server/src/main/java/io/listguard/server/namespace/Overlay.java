@@ -12,6 +12,7 @@ import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,15 +112,17 @@ public final class Overlay {
 
   /**
    * Adds entries to {@code transaction} for {@code children}, which the store showed after {@code
-   * since}. The transaction conflicts if the observation rule fails for any of them.
+   * since}. The transaction conflicts if the observation rule fails for any of them. Returns the
+   * entries, with their directory ids.
    */
-  public CompletableFuture<Void> adopt(
+  public CompletableFuture<List<Entry>> adopt(
       Transaction transaction, long directoryId, Map<String, Entry> children, long since) {
     int directoryCount = (int) children.values().stream().filter(Entry::hasDirectory).count();
     return index
         .allocateNumbers(directoryCount)
-        .thenAccept(
+        .thenApply(
             firstNumber -> {
+              List<Entry> adopted = new ArrayList<>();
               long number = firstNumber;
               for (Map.Entry<String, Entry> child : children.entrySet()) {
                 var slot = new SlotKey(directoryId, child.getKey());
@@ -138,7 +141,9 @@ public final class Overlay {
                 transaction.requireEmptySince(slot, since);
                 transaction.putEntry(slot, entry);
                 listener.recordChange(transaction, new NamespaceChange.Adopted(slot, entry));
+                adopted.add(entry);
               }
+              return adopted;
             });
   }
 

@@ -183,7 +183,7 @@ public final class PathResolver {
         DirectoryIds.getLinkPartition(directoryId), getLinkKey(directoryId), link.toByteString());
   }
 
-  static void deleteLink(Transaction transaction, long directoryId) {
+  public static void deleteLink(Transaction transaction, long directoryId) {
     transaction.deleteRow(DirectoryIds.getLinkPartition(directoryId), getLinkKey(directoryId));
   }
 

@@ -3,6 +3,7 @@ package io.listguard.server.namespace;
 import com.google.common.base.Utf8;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -15,9 +16,7 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,17 +147,7 @@ public final class StoreView {
 
   private CompletableFuture<Void> listPages(
       ListRequest first, Function<ListPage, CompletableFuture<Boolean>> visitor) {
-    Deque<ListRequest> next = new ArrayDeque<>(List.of(first));
-    return Futures.repeatWhile(
-        () ->
-            listPage(next.remove())
-                .thenCompose(
-                    page -> {
-                      next.add(first.withContinuationToken(page.nextContinuationToken()));
-                      return visitor
-                          .apply(page)
-                          .thenApply(more -> more && page.nextContinuationToken() != null);
-                    }));
+    return ListPages.visit(this::listPage, first, visitor);
   }
 
   private CompletableFuture<ListPage> listPage(ListRequest request) {
@@ -173,7 +162,7 @@ public final class StoreView {
             });
   }
 
-  private static RequestException toRequestException(Throwable failure) {
+  public static RequestException toRequestException(Throwable failure) {
     return new RequestException(
         ErrorCode.STORE_UNAVAILABLE,
         "The object store failed: " + Futures.unwrap(failure).getMessage());
@@ -185,7 +174,7 @@ public final class StoreView {
         .build();
   }
 
-  private static Entry toFile(ObjectSummary object, ObjectMetadata metadata) {
+  public static Entry toFile(ObjectSummary object, ObjectMetadata metadata) {
     return Entry.newBuilder()
         .setModificationTimeMillis(object.lastModified().toEpochMilli())
         .setFile(

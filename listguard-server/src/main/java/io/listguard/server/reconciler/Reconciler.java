@@ -1,35 +1,229 @@
 package io.listguard.server.reconciler;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.Periodic;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Answers overlay requests. */
-public final class Reconciler {
-  private final ReconcilerListener listener;
+/**
+ * Makes the bucket converge to the namespace, and answers overlay requests. It keeps no state but
+ * its rows in the index, so any node continues the work of any other.
+ *
+ * <p>Invariant: an object that an entry, marker, release or claim refers to has an ownership row,
+ * and belongs to exactly one of them. It passes from one to the next in a single transaction.
+ */
+public final class Reconciler implements AutoCloseable {
+  private static final int MAX_CONCURRENT_DIRECTORIES = 64;
+  private static final int MAX_CONCURRENT_SCANS = 16;
+  private static final Duration MAX_DIRECTORY_SCAN_INTERVAL = Duration.ofSeconds(1);
 
-  public Reconciler(ReconcilerListener listener) {
-    this.listener = listener;
+  private final ReconcilerContext context;
+  private final IntPredicate isLeader;
+  private final LeaseService leases;
+  private final BucketOwnership ownership;
+  private final Importer importer;
+  private final ExclusivePrefixes exclusivePrefixes;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  /**
+   * Creates the reconciler of one node.
+   *
+   * @param listener the listener of {@code namespace}
+   * @param store should retry transient failures for a few seconds
+   * @param isLeader whether this node leads a partition
+   */
+  public Reconciler(
+      ReconcilerListener listener,
+      NamespaceService namespace,
+      ObjectStore store,
+      IntPredicate isLeader,
+      MeterRegistry metrics) {
+    WorkRecorder recorder = listener.getRecorder();
+    Scheduler scheduler = recorder.scheduler();
+    context =
+        new ReconcilerContext(
+            scheduler,
+            recorder.config(),
+            namespace,
+            recorder.index(),
+            store,
+            recorder.schema(),
+            recorder,
+            new RowFinder(scheduler, recorder.index(), recorder.schema()),
+            new StoreProbe(
+                scheduler,
+                store,
+                new ConcurrencyLimiter(scheduler, recorder.config().maxStoreRequests())),
+            new StoreClock(scheduler, store),
+            new ReconcilerMonitor(scheduler, metrics),
+            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES),
+            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS));
+    this.isLeader = isLeader;
+    leases = listener.getLeases();
+    ownership = new BucketOwnership(context);
+    importer = new Importer(context, new DirectChanges(context));
+    exclusivePrefixes = new ExclusivePrefixes(context, importer);
   }
 
+  public void start() {
+    ReconcilerConfig config = context.config();
+    var writer =
+        new ObjectWriter(context.scheduler(), context.store(), config.maxSingleCopyBytes());
+    var sender = new ClaimSender(context, writer);
+    var claims = new ClaimResolver(context, sender, writer);
+    var staging =
+        new StagingCollector(context, leases, writer, new StagingKeys(config.incarnation()));
+    var walker = new SubtreeWalker(context);
+    var slots =
+        new SlotTaskRunner(
+            context,
+            new Relocator(context, sender),
+            new Pruner(context),
+            new MarkerKeeper(context, sender),
+            importer.directChanges());
+    WorkScanner.Handler deleteReleased =
+        rows -> {
+          Predicate<StoredRow> isStaged = row -> StagingKeys.isStagingKey(Schema.getObjectKey(row));
+          return CompletableFuture.allOf(
+              staging.deleteReleased(rows.stream().filter(isStaged).toList()),
+              claims.claimReleased(rows.stream().filter(isStaged.negate()).toList()));
+        };
+    var fileScanner =
+        new WorkScanner(
+            context,
+            this::isDriver,
+            Map.of(
+                WorkQueue.NAMES, slots::runTasks,
+                WorkQueue.CLAIMS, claims::resolveClaims,
+                WorkQueue.RELEASED_OBJECTS, deleteReleased,
+                WorkQueue.UPLOAD_LEASES, staging::revokeLeases));
+    var directoryScanner =
+        new WorkScanner(
+            context,
+            this::isDriver,
+            Map.of(
+                WorkQueue.HOLDS, importer::runImports,
+                WorkQueue.IMPORTS, importer::runImports,
+                WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
+                WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted));
+    Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
+    runPeriodically(shortInterval, ownership::tryConfirm);
+    runPeriodically(shortInterval, directoryScanner::startScans);
+    runPeriodically(config.getScanInterval(), fileScanner::startScans);
+    int sweepingPartition = context.index().getPartitionCount() - 1;
+    runPeriodically(
+        config.leaseDuration().dividedBy(2),
+        () -> isDriver(sweepingPartition) ? staging.sweepAbandoned() : completedFuture(null));
+  }
+
+  private void runPeriodically(Duration interval, Supplier<CompletableFuture<Void>> task) {
+    Periodic.start(
+        context.scheduler(),
+        interval,
+        closed,
+        () -> task.get().exceptionally(context.monitor()::reportFailure));
+  }
+
+  private boolean isDriver(int partition) {
+    return ownership.isConfirmed() && !closed.isDone() && isLeader.test(partition);
+  }
+
+  /** Throws {@code PRECONDITION_FAILED} if another cluster is known to guard the bucket. */
+  public void checkBucketOwnership() {
+    ownership
+        .getConflict()
+        .ifPresent(
+            message -> {
+              throw new RequestException(ErrorCode.PRECONDITION_FAILED, message);
+            });
+  }
+
+  /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */
+  public void recordListing(String path) {
+    exclusivePrefixes.recordListing(path);
+  }
+
+  /** Adds this node's share of the backlog, and its warnings. */
+  public void fillStatus(NodeStatus.Builder status) {
+    context.monitor().fillStatus(status);
+    ownership.getConflict().ifPresent(status::addWarnings);
+  }
+
+  /** Every request is idempotent. The future fails with a {@link RequestException}. */
   public CompletableFuture<OverlayResponse> handleRequest(
       OverlayRequest request, String principal) {
-    if (!request.hasUploadLease()) {
-      throw new RequestException(
-          ErrorCode.INVALID_ARGUMENT, "Unsupported overlay request " + request.getBodyCase());
-    }
-    return Futures.recover(
-        listener
-            .getLeases()
+    return Futures.call(() -> dispatchRequest(request, principal))
+        .handle(
+            (response, failure) -> {
+              if (failure == null) {
+                return response.build();
+              }
+              Throwable cause = Futures.unwrap(failure);
+              if (cause instanceof ConflictException) {
+                throw new RequestException(
+                    ErrorCode.OVERLOADED, cause.getMessage() + "; retry later");
+              }
+              throw cause instanceof ObjectStoreException
+                  ? StoreView.toRequestException(cause)
+                  : new CompletionException(cause);
+            });
+  }
+
+  private CompletableFuture<OverlayResponse.Builder> dispatchRequest(
+      OverlayRequest request, String principal) {
+    var response = OverlayResponse.newBuilder();
+    return switch (request.getBodyCase()) {
+      case UPLOAD_LEASE -> {
+        checkBucketOwnership();
+        yield leases
             .grantLease(request.getUploadLease().getLeaseId(), principal)
-            .thenApply(lease -> OverlayResponse.newBuilder().setUploadLease(lease).build()),
-        ConflictException.class,
-        conflict -> {
-          throw new RequestException(ErrorCode.OVERLOADED, conflict.getMessage() + "; retry later");
-        });
+            .thenApply(response::setUploadLease);
+      }
+      case GET_BACKLOG -> readBacklog(request.getGetBacklog()).thenApply(response::setBacklog);
+      case EXPLAIN ->
+          new Explainer(context)
+              .explainPath(NamespacePath.parse(request.getExplain()))
+              .thenApply(response::setExplanation);
+      case START_IMPORT ->
+          importer
+              .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
+              .thenCompose(unused -> readBacklog(request.getStartImport()))
+              .thenApply(response::setBacklog);
+      case BODY_NOT_SET ->
+          throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");
+    };
+  }
+
+  private CompletableFuture<Backlog> readBacklog(String path) {
+    checkBucketOwnership();
+    return BacklogCount.readBacklog(context, NamespacePath.parse(path));
+  }
+
+  @Override
+  public void close() {
+    closed.complete(null);
   }
 }

@@ -3,7 +3,10 @@ package io.listguard.server.reconciler;
 import com.google.common.collect.Comparators;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
+import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -19,7 +22,8 @@ public record ReconcilerConfig(
     Duration deleteGrace,
     Duration leaseDuration,
     int maxStoreRequests,
-    long maxSingleCopyBytes) {
+    long maxSingleCopyBytes,
+    List<NamespacePath> exclusivePaths) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
   private static final Duration MIN_REQUEST_WINDOW = Duration.ofSeconds(3);
   private static final Duration MIN_SCAN_INTERVAL = Duration.ofMillis(250);
@@ -70,6 +74,13 @@ public record ReconcilerConfig(
           "1GiB",
           "A larger file is copied in parts of this size. Limited to the range 5 MiB to 5 GiB.");
 
+  private static final Setting<List<NamespacePath>> EXCLUSIVE_PATHS =
+      new Setting<>(
+          "reconciler.exclusive-paths",
+          new ValueType<>("an absolute path", ReconcilerConfig::parsePath).toList(),
+          "",
+          "Paths that no producer writes to directly. Often-listed directories under them are imported automatically.");
+
   public static final List<Setting<?>> SETTINGS =
       List.of(
           COPY_DELAY,
@@ -78,7 +89,8 @@ public record ReconcilerConfig(
           LEASE_DURATION,
           CLOCK_MARGIN,
           MAX_STORE_REQUESTS,
-          MAX_SINGLE_COPY_SIZE);
+          MAX_SINGLE_COPY_SIZE,
+          EXCLUSIVE_PATHS);
 
   public static ReconcilerConfig from(
       Settings settings, long incarnation, Duration lagBound, Duration longestRequest) {
@@ -96,7 +108,16 @@ public record ReconcilerConfig(
         settings.get(MAX_STORE_REQUESTS),
         Math.max(
             ObjectStore.MIN_PART_BYTES,
-            Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))));
+            Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),
+        settings.get(EXCLUSIVE_PATHS));
+  }
+
+  private static NamespacePath parsePath(String text) {
+    try {
+      return NamespacePath.parse(text);
+    } catch (RequestException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   /** Returns the time from a claim to its deadline, for a first attempt on a small object. */

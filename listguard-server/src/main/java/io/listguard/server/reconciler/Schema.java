@@ -63,17 +63,31 @@ record Schema(int partitionCount) {
 
   /** Returns the object key of a claim or of a released object. */
   static String getObjectKey(StoredRow row) {
-    return Rows.getText(row.address().key(), 0);
+    ByteString key = row.address().key();
+    return Rows.getText(key, Table.CLAIM.contains(key) ? 0 : 1);
   }
 
   /**
-   * A task is stored with its slot. Its key starts with the partition of the directory's first
-   * shard, whose leader runs the tasks of all shards together.
+   * A release is stored in the {@code partition} that makes it. The releases of a natural key's
+   * siblings are driven together by the partition of their claims.
+   */
+  RowAddress locateRelease(int partition, String objectKey) {
+    int driver = StagingKeys.isStagingKey(objectKey) ? partition : getPartition(objectKey);
+    return new RowAddress(
+        partition, Table.RELEASED_OBJECT.newKey().add(driver).add(objectKey).build());
+  }
+
+  /**
+   * A task is stored with its slot, and a marker task in the partition that created the directory.
+   * Its key starts with the partition of the directory's first shard, whose leader runs the tasks
+   * of all shards together.
    */
   static RowAddress locateSlotTask(Transaction transaction, SlotKey slot) {
     int driver = transaction.getLayout(slot.directoryId()).getShardPartition(0);
     return new RowAddress(
-        transaction.getPartition(slot),
+        slot.name().equals(MARKER_NAME)
+            ? DirectoryIds.getLinkPartition(slot.directoryId())
+            : transaction.getPartition(slot),
         Table.SLOT_TASK.newKey().add(driver).add(slot.directoryId()).add(slot.name()).build());
   }
 
@@ -95,6 +109,11 @@ record Schema(int partitionCount) {
     return new RowAddress(
         DirectoryIds.getLinkPartition(directoryId),
         Table.MARKER.newKey().add(directoryId).add(objectKey).build());
+  }
+
+  /** {@code discriminator} tells apart the holds, or the imports, of one prefix. */
+  static RowAddress locateImport(Table table, String prefix, long discriminator) {
+    return new RowAddress(GLOBAL_PARTITION, newImportKey(table, prefix).add(discriminator).build());
   }
 
   /** Starts the keys of the holds, or of the imports, of exactly {@code prefix}. */

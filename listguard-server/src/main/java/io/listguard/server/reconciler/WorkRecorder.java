@@ -1,6 +1,5 @@
 package io.listguard.server.reconciler;
 
-import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
@@ -27,15 +26,11 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   void recordChange(Transaction transaction, NamespaceChange change) {
     if (change instanceof NamespaceChange.Created created) {
       Entry entry = created.entry();
-      SlotKey slot = created.position().toSlotKey();
-      SlotTask.Builder task = createSlotTask(getCopyDelay(created.position()));
-      if (entry.hasFile()) {
-        Schema.locateSlotTask(transaction, slot).put(transaction, task.build());
-      } else {
+      Duration delay = getCopyDelay(created.position());
+      addSlotTask(transaction, created.position().toSlotKey(), delay);
+      if (entry.hasDirectory()) {
         var markers = new SlotKey(entry.getDirectory().getDirectoryId(), Schema.MARKER_NAME);
-        new RowAddress(
-                transaction.getPartition(slot), Schema.locateSlotTask(transaction, markers).key())
-            .put(transaction, task.build());
+        addSlotTask(transaction, markers, delay);
       }
     } else if (change instanceof NamespaceChange.Adopted adopted) {
       if (adopted.entry().hasFile()) {
@@ -71,9 +66,8 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Entry entry = moved.entry();
     Duration copyDelay = getCopyDelay(moved.destination());
     addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(entry));
-    if (entry.hasFile()) {
-      addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
-    } else {
+    addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
+    if (entry.hasDirectory()) {
       holdBackingPrefix(transaction, entry.getDirectory());
       addDirectoryTask(
           transaction,
@@ -84,7 +78,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     }
   }
 
-  Duration getCopyDelay(Position position) {
+  private Duration getCopyDelay(Position position) {
     boolean temporary = isTemporaryName(position.name());
     for (String name : position.parent().path().getNames()) {
       temporary |= isTemporaryName(name);
@@ -131,20 +125,15 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Schema.locateById(table, directory.getDirectoryId()).put(transaction, task.build());
   }
 
-  private void holdBackingPrefix(Transaction transaction, DirectoryEntry directory) {
+  void holdBackingPrefix(Transaction transaction, DirectoryEntry directory) {
     if (DirectoryIds.isBacked(directory.getDirectoryId())) {
       var hold =
           ImportTask.newBuilder()
               .setDirectoryId(directory.getDirectoryId())
               .setPrefix(directory.getBackingPrefix());
-      addImport(transaction, Table.HOLD, hold.build(), createToken());
+      Schema.locateImport(Table.HOLD, hold.getPrefix(), createToken())
+          .put(transaction, hold.build());
     }
-  }
-
-  /** Replaces the row of {@code table} that has the same prefix and {@code discriminator}. */
-  static void addImport(Transaction transaction, Table table, ImportTask task, long discriminator) {
-    ByteString key = Schema.newImportKey(table, task.getPrefix()).add(discriminator).build();
-    new RowAddress(Schema.GLOBAL_PARTITION, key).put(transaction, task);
   }
 
   void releaseFile(Transaction transaction, SlotKey slot, FileEntry file) {
@@ -160,16 +149,11 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     if (StagingKeys.isNaturalKey(objectKey)) {
       released.setEtag(etag);
     }
-    new RowAddress(partition, Table.RELEASED_OBJECT.newKey().add(objectKey).build())
-        .put(transaction, released.build());
+    schema.locateRelease(partition, objectKey).put(transaction, released.build());
   }
 
   static String getObjectEtag(FileEntry file) {
     return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
-  }
-
-  boolean isDue(long dueTimestamp) {
-    return dueTimestamp <= index.getLatestTimestamp();
   }
 
   private long getDueTimestamp(Duration delay) {

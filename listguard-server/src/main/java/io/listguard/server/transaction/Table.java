@@ -40,7 +40,7 @@ public enum Table {
   OWNED_OBJECT(32),
   /** Object key to Claim. */
   CLAIM(33),
-  /** Object key to ReleasedObject. */
+  /** (driving partition, object key) to ReleasedObject. */
   RELEASED_OBJECT(34),
   /** (driving partition, directory id, name) to SlotTask. */
   SLOT_TASK(35),

@@ -1,0 +1,27 @@
+package io.listguard.cli;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.protocol.wire.OverlayRequest;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "import",
+    description =
+        "Index the bucket's objects under PATH, so that listings no longer ask the store.")
+final class ImportCommand extends BacklogCommand {
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Stop waiting after this long; the import continues (default: 24h).")
+  Duration timeout = Duration.ofDays(1);
+
+  @Override
+  void run(ListGuardClient client, Output output) throws IOException {
+    var request = OverlayRequest.newBuilder().setStartImport(path).build();
+    client.sendOverlay(request, REQUEST_TIMEOUT);
+    awaitBacklog(client, output, timeout, backlog -> backlog.getImportCount() == 0);
+  }
+}

@@ -1,0 +1,51 @@
+package io.listguard.common;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Runs asynchronous actions of a bounded total weight at once, and starts the others in order. */
+public final class ConcurrencyLimiter {
+  private record Waiter(int weight, CompletableFuture<Void> admission) {}
+
+  private final Executor executor;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private int permitCount;
+
+  public ConcurrencyLimiter(Executor executor, int permitCount) {
+    this.executor = executor;
+    this.permitCount = permitCount;
+  }
+
+  public <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> action) {
+    return run(1, action);
+  }
+
+  /** Starts {@code action} as soon as any permit is free, so one action may exceed the bound. */
+  public <T> CompletableFuture<T> run(int weight, Supplier<CompletableFuture<T>> action) {
+    return acquirePermits(weight)
+        .thenCompose(unused -> action.get())
+        .whenComplete((value, failure) -> releasePermits(weight));
+  }
+
+  private synchronized CompletableFuture<Void> acquirePermits(int weight) {
+    if (permitCount > 0) {
+      permitCount -= weight;
+      return CompletableFuture.completedFuture(null);
+    }
+    var waiter = new Waiter(weight, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.admission();
+  }
+
+  private synchronized void releasePermits(int weight) {
+    permitCount += weight;
+    while (permitCount > 0 && !waiters.isEmpty()) {
+      Waiter waiter = waiters.remove();
+      permitCount -= waiter.weight();
+      executor.execute(() -> waiter.admission().complete(null));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.protocol.wire.Backlog;
+
+/** Adds up a {@link Backlog}. Thread-safe. */
+final class BacklogBuilder {
+  private static final int MAX_PROBLEM_SAMPLES = 20;
+
+  private final Backlog.Builder backlog = Backlog.newBuilder();
+
+  synchronized void addPending(WorkQueue queue, long count) {
+    backlog.setPendingCount(backlog.getPendingCount() + count);
+    switch (queue) {
+      case HOLDS, IMPORTS -> backlog.setImportCount(backlog.getImportCount() + count);
+      case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
+          backlog.setDirectoryCount(backlog.getDirectoryCount() + count);
+      case NAMES -> backlog.setNameCount(backlog.getNameCount() + count);
+      case CLAIMS -> backlog.setClaimCount(backlog.getClaimCount() + count);
+      case RELEASED_OBJECTS ->
+          backlog.setReleasedObjectCount(backlog.getReleasedObjectCount() + count);
+      case UPLOAD_LEASES -> backlog.setUploadCount(backlog.getUploadCount() + count);
+    }
+  }
+
+  synchronized void addProblems(long count, String sample) {
+    backlog.setProblemCount(backlog.getProblemCount() + count);
+    if (count > 0 && backlog.getProblemsCount() < MAX_PROBLEM_SAMPLES) {
+      backlog.addProblems(sample);
+    }
+  }
+
+  synchronized void addScannedKeys(long count) {
+    backlog.setScannedKeyCount(backlog.getScannedKeyCount() + count);
+  }
+
+  synchronized void markTruncated() {
+    backlog.setTruncated(true);
+  }
+
+  synchronized Backlog build() {
+    return backlog.setConverged(backlog.getPendingCount() + backlog.getProblemCount() == 0).build();
+  }
+}

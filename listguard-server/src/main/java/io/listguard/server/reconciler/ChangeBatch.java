@@ -1,0 +1,114 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
+import io.listguard.common.Futures;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Independent changes, committed in a few background transactions. A change that conflicts is
+ * dropped, perhaps with some of its neighbours, and a later scan finds their work again.
+ */
+final class ChangeBatch {
+  /** Keeps a transaction near the background share of one log entry. */
+  private static final int MAX_CHANGES_PER_TRANSACTION = 512;
+
+  private static final int MAX_BISECTION_DEPTH = 3;
+
+  private record Change(Consumer<Transaction> writer, Runnable onCommit) {}
+
+  private final Index index;
+  private final Consumer<Transaction> precondition;
+  private final Map<Integer, List<Change>> changes = new TreeMap<>();
+
+  ChangeBatch(Index index) {
+    this(index, transaction -> {});
+  }
+
+  /** {@code precondition} is added to every transaction. */
+  ChangeBatch(Index index, Consumer<Transaction> precondition) {
+    this.index = index;
+    this.precondition = precondition;
+  }
+
+  /** Adds a change, which shares a transaction only with others of the same {@code partition}. */
+  void add(int partition, Consumer<Transaction> change) {
+    add(partition, change, () -> {});
+  }
+
+  synchronized void add(int partition, Consumer<Transaction> change, Runnable onCommit) {
+    changes
+        .computeIfAbsent(partition, unused -> new ArrayList<>())
+        .add(new Change(change, onCommit));
+  }
+
+  /** Adds a change in the partition of {@code row}. */
+  void add(StoredRow row, Consumer<Transaction> change) {
+    add(row.address().partition(), change);
+  }
+
+  void deleteRow(StoredRow row) {
+    add(row, row::delete);
+  }
+
+  void replaceRow(StoredRow row, MessageLite value) {
+    add(row, transaction -> row.replace(transaction, value));
+  }
+
+  CompletableFuture<Void> commit() {
+    return commitAndCheck().thenRun(() -> {});
+  }
+
+  /** Returns whether every change was committed. */
+  synchronized CompletableFuture<Boolean> commitAndCheck() {
+    List<List<Change>> chunks = new ArrayList<>();
+    changes
+        .values()
+        .forEach(group -> chunks.addAll(Lists.partition(group, MAX_CHANGES_PER_TRANSACTION)));
+    return Futures.mapAll(chunks, this::commitChunk).thenApply(results -> !results.contains(false));
+  }
+
+  private CompletableFuture<Boolean> commitChunk(List<Change> chunk) {
+    return commitTogether(chunk, (change, transaction) -> change.writer().accept(transaction))
+        .thenApply(
+            committed -> {
+              committed.forEach(change -> change.onCommit().run());
+              return committed.size() == chunk.size();
+            });
+  }
+
+  /** Tries {@code items} in one transaction, bisects on conflict, and returns those committed. */
+  <T> CompletableFuture<List<T>> commitTogether(List<T> items, BiConsumer<T, Transaction> writer) {
+    return commitOrBisect(items, writer, 0);
+  }
+
+  private <T> CompletableFuture<List<T>> commitOrBisect(
+      List<T> items, BiConsumer<T, Transaction> writer, int depth) {
+    Transaction transaction = index.beginBackgroundTransaction();
+    precondition.accept(transaction);
+    items.forEach(item -> writer.accept(item, transaction));
+    return Futures.recover(
+        transaction.commit().thenApply(unused -> items),
+        ConflictException.class,
+        conflict -> {
+          if (items.size() == 1 || depth == MAX_BISECTION_DEPTH) {
+            return completedFuture(List.of());
+          }
+          return Futures.mapAll(
+                  Lists.partition(items, (items.size() + 1) / 2),
+                  half -> commitOrBisect(half, writer, depth + 1))
+              .thenApply(halves -> halves.stream().flatMap(List::stream).toList());
+        });
+  }
+}

@@ -1,0 +1,102 @@
+package io.listguard.server.reconciler;
+
+import com.google.common.collect.Lists;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.proto.SlotTask;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Slot;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an import pick up objects that were deleted or overwritten in the bucket.
+ *
+ * <p>Invariant: an entry changes only if its object is at its natural key, two listings a lag bound
+ * apart disagree with it, and its version is unchanged. No object is deleted.
+ */
+record DirectChanges(ReconcilerContext context) {
+  /** Makes the first check for a {@code page} of entries, and queues the second. */
+  CompletableFuture<Void> queueSuspects(DirectoryView view, List<NamedSlot> page) {
+    Map<String, NamedSlot> files = new LinkedHashMap<>();
+    for (NamedSlot named : page) {
+      String key = view.prefix() + named.getName();
+      if (named.getSlot().getEntry().getFile().getObjectKey().equals(key)) {
+        files.put(key, named);
+      }
+    }
+    return context
+        .probe()
+        .observeKeys(view.prefix(), files.keySet())
+        .thenCompose(
+            observation -> {
+              var changes = new ChangeBatch(context.index());
+              files.forEach(
+                  (key, named) -> {
+                    if (!matchesEntry(observation.objects().get(key), named.getSlot())) {
+                      SlotTask task =
+                          context
+                              .recorder()
+                              .createSlotTask(context.config().getSettleTime())
+                              .setSuspectVersion(named.getSlot().getVersion())
+                              .build();
+                      changes.add(
+                          context.schema().getPartition(key),
+                          transaction ->
+                              Schema.locateSlotTask(transaction, view.getSlotKey(named.getName()))
+                                  .put(transaction, task));
+                    }
+                  });
+              return changes.commit();
+            });
+  }
+
+  static boolean matchesEntry(@Nullable ObjectSummary object, Slot slot) {
+    return object != null
+        && object.etag().equals(WorkRecorder.getObjectEtag(slot.getEntry().getFile()));
+  }
+
+  CompletableFuture<Void> confirmSuspects(
+      DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
+    return context
+        .probe()
+        .observeKeys(
+            view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
+        .thenAccept(
+            observation -> {
+              for (PendingSlot suspect : suspects) {
+                ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
+                changes.add(
+                    suspect.row(),
+                    transaction -> resolveSuspect(transaction, view, suspect, object));
+              }
+            });
+  }
+
+  private void resolveSuspect(
+      Transaction transaction,
+      DirectoryView view,
+      PendingSlot suspect,
+      @Nullable ObjectSummary object) {
+    suspect.row().delete(transaction);
+    if (matchesEntry(object, view.getSlot(suspect.name()))) {
+      return;
+    }
+    SlotKey slot = view.getSlotKey(suspect.name());
+    view.requireUnchanged(transaction, suspect.name());
+    if (object != null) {
+      transaction.putEntry(slot, StoreView.toFile(object, ObjectMetadata.EMPTY));
+    } else {
+      transaction.putTombstone(slot);
+      context.schema().locateOwned(view.prefix() + suspect.name()).delete(transaction);
+      context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Slot;
+import java.util.Map;
+
+/**
+ * A live directory and some of its slots at one timestamp.
+ *
+ * @param prefix the prefix of the natural keys of its files
+ */
+record DirectoryView(
+    IndexedDirectory directory,
+    String prefix,
+    long timestamp,
+    boolean merged,
+    Map<String, Slot> slots) {
+  Slot getSlot(String name) {
+    return slots.getOrDefault(name, Slot.getDefaultInstance());
+  }
+
+  SlotKey getSlotKey(String name) {
+    return new SlotKey(directory.getId(), name);
+  }
+
+  /** Returns the prefix of the keys that the directory's tombstones hide. */
+  String getHiddenPrefix() {
+    return merged ? directory.getBackingPrefix() : prefix;
+  }
+
+  void requireUnmoved(Transaction transaction) {
+    transaction.requireUnmoved(directory.pathIds(), timestamp);
+  }
+
+  void requireUnchanged(Transaction transaction, String name) {
+    transaction.requireVersion(getSlotKey(name), getSlot(name).getVersion());
+  }
+}

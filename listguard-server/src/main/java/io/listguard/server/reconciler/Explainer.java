@@ -1,0 +1,119 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.transaction.proto.Slot;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reports what the index and the store each hold for a path. */
+record Explainer(ReconcilerContext context) {
+  CompletableFuture<Explanation> explainPath(NamespacePath path) {
+    var explanation = Explanation.newBuilder().setStoreKey(path.toKey());
+    return context
+        .index()
+        .takeTimestamp()
+        .thenCompose(
+            timestamp -> describeIndex(IndexedDirectory.ROOT, path, timestamp, explanation))
+        .thenCompose(unused -> path.isRoot() ? completedFuture(null) : describeStore(explanation))
+        .thenApply(unused -> explanation.build());
+  }
+
+  private CompletableFuture<Void> describeIndex(
+      IndexedDirectory directory,
+      NamespacePath path,
+      long timestamp,
+      Explanation.Builder explanation) {
+    List<String> remaining =
+        path.getNames().subList(directory.pathIds().size(), path.getNames().size());
+    return context
+        .index()
+        .getDirectories()
+        .getSlots(directory.getId(), remaining.stream().limit(1).toList(), timestamp, timestamp)
+        .thenComposeAsync(
+            read -> {
+              if (remaining.isEmpty()) {
+                explanation
+                    .setDecidingPath(path.toString())
+                    .setIndexState(
+                        read.merged()
+                            ? Explanation.IndexState.MERGED_DIRECTORY
+                            : Explanation.IndexState.AUTHORITATIVE_DIRECTORY)
+                    .setObjectKey(read.merged() ? directory.getBackingPrefix() : "");
+                return completedFuture(null);
+              }
+              Slot slot = read.slots().get(0).getSlot();
+              if (slot.getEntry().hasDirectory()) {
+                return describeIndex(
+                    directory.resolveChild(remaining.get(0), slot.getEntry()),
+                    path,
+                    timestamp,
+                    explanation);
+              }
+              explanation
+                  .setDecidingPath(directory.path().resolve(remaining.get(0)).toString())
+                  .setIndexState(getState(slot, read.merged()))
+                  .setObjectKey(slot.getEntry().getFile().getObjectKey());
+              if (read.merged() && !slot.hasEntry()) {
+                explanation.setStoreKey(directory.getBackingPrefix() + String.join("/", remaining));
+              }
+              return completedFuture(null);
+            },
+            context.scheduler());
+  }
+
+  private static Explanation.IndexState getState(Slot slot, boolean merged) {
+    return switch (slot.getStateCase()) {
+      case ENTRY -> Explanation.IndexState.FILE;
+      case TOMBSTONE -> Explanation.IndexState.TOMBSTONE;
+      case STATE_NOT_SET ->
+          merged ? Explanation.IndexState.UNINDEXED : Explanation.IndexState.ABSENT;
+    };
+  }
+
+  private CompletableFuture<Void> describeStore(Explanation.Builder explanation) {
+    String key = explanation.getStoreKey();
+    return context
+        .probe()
+        .observeNames(Schema.getParentPrefix(key), List.of(key))
+        .thenAccept(
+            observation ->
+                explanation
+                    .setStoreShowsObject(observation.contains(key))
+                    .setStoreShowsPrefix(observation.contains(key + "/")))
+        .thenCompose(
+            unused ->
+                context.rows().findRows(StoreProbe.getKeyForms(key), context.schema()::locateClaim))
+        .thenAccept(
+            claims ->
+                claims.forEach(
+                    (claimedKey, row) ->
+                        explanation.addNotes(describeClaim(claimedKey, row.parse(Claim.parser())))))
+        .thenCompose(unused -> context.rows().isHeld(key + "/"))
+        .thenAccept(
+            held -> {
+              if (held) {
+                explanation.addNotes(
+                    "Nothing is copied to this key until a renamed or deleted directory above it has been imported");
+              }
+            });
+  }
+
+  private String describeClaim(String key, Claim claim) {
+    if (!claim.getProblem().isEmpty()) {
+      return claim.getProblem();
+    }
+    return "Attempt %d to %s '%s' is verified after %s by the store's clock"
+        .formatted(
+            claim.getAttemptCount(),
+            claim.hasWrite() ? "write" : "delete",
+            key,
+            Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
+                .plus(context.config().getSettleTime()));
+  }
+}

@@ -1,0 +1,234 @@
+package io.listguard.server.reconciler;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.reconciler.proto.Marker;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues the scan of one prefix, and adopts what it shows under the observation rule.
+ *
+ * <p>Invariant: a page's entries commit with the scan's position, and the directory becomes
+ * authoritative only after the last page. Every commit requires the task's row to be unchanged, so
+ * a scan that another node has taken over inserts nothing.
+ */
+final class ImportScan {
+  /** After this many pages, other imports get their turn. */
+  private static final int MAX_PAGES_PER_RUN = 100;
+
+  private final ReconcilerContext context;
+  private final ImportTask.Builder task;
+  private final String prefix;
+  private final boolean merged;
+  private final Instant cutoff;
+  private final Consumer<Transaction> precondition;
+  private StoredRow row;
+  private @Nullable ListRequest nextRequest;
+  private int pageCount;
+
+  /**
+   * Creates a scan.
+   *
+   * @param merged false for a repeated import of an authoritative directory
+   * @param cutoff objects that the store dates later are another producer's, and are skipped
+   */
+  ImportScan(
+      ReconcilerContext context,
+      StoredRow row,
+      String prefix,
+      boolean merged,
+      Instant cutoff,
+      Consumer<Transaction> precondition) {
+    this.context = context;
+    this.row = row;
+    this.task = row.parse(ImportTask.parser()).toBuilder();
+    this.prefix = prefix;
+    this.merged = merged;
+    this.cutoff = cutoff;
+    this.precondition = precondition;
+    String resumeAfter = task.getResumeAfter();
+    nextRequest =
+        ListRequest.ofDirectory(prefix)
+            .withStartAfter(resumeAfter.isEmpty() ? "" : prefix + resumeAfter);
+  }
+
+  /** Returns the task's row if the scan is complete. */
+  CompletableFuture<Optional<StoredRow>> run() {
+    if (!StoreProbe.isWithinKeyLimit(prefix)) {
+      return completedFuture(Optional.of(row));
+    }
+    return Futures.repeatWhile(
+            () ->
+                context
+                    .index()
+                    .takeTimestamp()
+                    .thenCompose(this::importPage)
+                    .thenApply(unused -> nextRequest != null && ++pageCount < MAX_PAGES_PER_RUN))
+        .thenCompose(
+            unused -> nextRequest == null ? finishScan() : completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<Void> importPage(long since) {
+    ListRequest request = requireNonNull(nextRequest);
+    return context
+        .probe()
+        .listPage(request)
+        .thenCompose(
+            page -> {
+              String token = page.nextContinuationToken();
+              nextRequest = token == null ? null : request.withContinuationToken(token);
+              List<ObjectSummary> objects =
+                  page.objects().stream().filter(this::precedesCutoff).toList();
+              Map<String, Entry> children =
+                  StoreView.getChildren(
+                      prefix, new ListPage(objects, page.commonPrefixes(), token));
+              String lastKey = StoreProbe.getLastKey(page);
+              if (!lastKey.isEmpty()) {
+                task.setResumeAfter(lastKey.substring(prefix.length()));
+              }
+              task.setScannedKeyCount(
+                  task.getScannedKeyCount() + page.objects().size() + page.commonPrefixes().size());
+              return removeIndexedNames(children, since)
+                  .thenCompose(
+                      unused -> merged ? completedFuture(null) : removeReferencedNames(children))
+                  .thenCompose(
+                      unused ->
+                          token == null
+                              ? completedFuture(null)
+                              : findShadowingDirectories(children, lastKey))
+                  .thenComposeAsync(unused -> adoptChildren(children, since), context.scheduler());
+            });
+  }
+
+  private boolean precedesCutoff(ObjectSummary object) {
+    return !object.lastModified().isAfter(cutoff);
+  }
+
+  private CompletableFuture<Void> removeIndexedNames(Map<String, Entry> children, long since) {
+    return context
+        .index()
+        .getDirectories()
+        .getSlots(task.getDirectoryId(), List.copyOf(children.keySet()), since, since)
+        .thenAccept(
+            read ->
+                read.slots().stream()
+                    .filter(named -> named.getSlot().getVersion() != 0)
+                    .forEach(named -> children.remove(named.getName())));
+  }
+
+  /**
+   * An authoritative directory has no tombstones for what an earlier directory left at its path. So
+   * a name counts only if the store still shows it after it was found unreferenced.
+   */
+  private CompletableFuture<Void> removeReferencedNames(Map<String, Entry> children) {
+    return context
+        .rows()
+        .findUnreferenced(children.keySet().stream().map(name -> prefix + name).toList())
+        .thenCompose(keys -> context.probe().observeNames(prefix, keys))
+        .thenAccept(
+            observation ->
+                children
+                    .keySet()
+                    .removeIf(name -> observation.findShownForm(prefix + name).isEmpty()));
+  }
+
+  /** Replaces a file {@code x} by the directory {@code x/} that a later page would show. */
+  private CompletableFuture<Void> findShadowingDirectories(
+      Map<String, Entry> children, String lastKey) {
+    List<String> names =
+        children.entrySet().stream()
+            .filter(
+                child -> child.getValue().hasFile() && lastKey.startsWith(prefix + child.getKey()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return Futures.mapAll(names, name -> context.namespace().getStoreView().lookUp(prefix + name))
+        .thenAccept(
+            entries -> {
+              for (int i = 0; i < names.size(); i++) {
+                String name = names.get(i);
+                entries
+                    .get(i)
+                    .filter(Entry::hasDirectory)
+                    .ifPresent(directory -> children.put(name, directory));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> adoptChildren(Map<String, Entry> children, long since) {
+    Transaction transaction = context.index().beginBackgroundTransaction();
+    precondition.accept(transaction);
+    StoredRow advanced = row.replace(transaction, task.build());
+    return context
+        .namespace()
+        .getOverlay()
+        .adopt(transaction, task.getDirectoryId(), children, since)
+        .thenCompose(
+            adopted -> {
+              if (!merged) {
+                children
+                    .keySet()
+                    .forEach(
+                        name ->
+                            transaction.requireMerged(
+                                new SlotKey(task.getDirectoryId(), name), false));
+                // The rename of an ancestor without a backing prefix would record no hold for them.
+                adopted.forEach(
+                    entry ->
+                        context.recorder().holdBackingPrefix(transaction, entry.getDirectory()));
+              }
+              return transaction.commit();
+            })
+        .thenRun(() -> row = advanced);
+  }
+
+  private CompletableFuture<Optional<StoredRow>> finishScan() {
+    List<String> markerKeys = MarkerKeeper.getMarkerKeys(prefix);
+    return context
+        .rows()
+        .findRows(markerKeys, context.schema()::locateOwned)
+        .thenCompose(
+            owned ->
+                Futures.mapAll(
+                    markerKeys.stream().filter(key -> !owned.containsKey(key)).toList(),
+                    context.probe()::findObject))
+        .thenCompose(
+            markers -> {
+              Transaction transaction = context.index().beginBackgroundTransaction();
+              precondition.accept(transaction);
+              row.requireUnchanged(transaction);
+              markers.stream()
+                  .flatMap(Optional::stream)
+                  .filter(this::precedesCutoff)
+                  .forEach(marker -> adoptMarker(transaction, marker));
+              if (merged) {
+                transaction.markImported(task.getDirectoryId());
+              }
+              return transaction.commit();
+            })
+        .thenApply(unused -> Optional.of(row));
+  }
+
+  private void adoptMarker(Transaction transaction, ObjectSummary marker) {
+    RowAddress owned = context.schema().locateOwned(marker.key());
+    owned.requireAbsent(transaction);
+    owned.putEmpty(transaction);
+    Schema.locateMarker(task.getDirectoryId(), marker.key())
+        .put(transaction, Marker.newBuilder().setEtag(marker.etag()).setAdopted(true).build());
+  }
+}

@@ -1,0 +1,218 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs imports and holds. Both import one directory and then pass to its subdirectories. A hold is
+ * the import of a renamed or deleted directory, and also keeps copies out of its backing prefix.
+ *
+ * <p>Invariant: a merged directory that is deleted, or is not at its backing prefix, is covered by
+ * a hold. A scan starts a lag bound after its request, so it sees every earlier direct write.
+ */
+record Importer(ReconcilerContext context, DirectChanges directChanges) {
+  /** Starts an import of the directory at {@code path}, or joins the one that is under way. */
+  CompletableFuture<Void> startImport(NamespacePath path, boolean shallow) {
+    return context
+        .namespace()
+        .resolve(path)
+        .thenCompose(
+            handle -> {
+              var task =
+                  ImportTask.newBuilder()
+                      .setDirectoryId(handle.getDirectoryId())
+                      .setPrefix(path.toPrefix())
+                      .setShallow(shallow)
+                      .build();
+              RowAddress address =
+                  Schema.locateImport(
+                      Table.IMPORT, task.getPrefix(), shallow ? 0 : task.getDirectoryId());
+              return context
+                  .rows()
+                  .findRows(List.of(address), Function.identity())
+                  .thenCompose(
+                      existing -> {
+                        if (!existing.isEmpty()) {
+                          return completedFuture(null);
+                        }
+                        Transaction transaction = context.index().beginTransaction();
+                        address.put(transaction, task);
+                        return transaction.commit().thenRun(() -> {});
+                      });
+            });
+  }
+
+  CompletableFuture<Void> runImports(List<StoredRow> rows) {
+    // A reading that is shared with earlier callers could precede a request.
+    return context
+        .store()
+        .readClock()
+        .thenComposeAsync(
+            now -> {
+              var dated = new ChangeBatch(context.index());
+              List<StoredRow> ready = new ArrayList<>();
+              for (StoredRow row : rows) {
+                ImportTask task = row.parse(ImportTask.parser());
+                if (task.getRequestEpochSecond() == 0) {
+                  long second = now.plus(context.config().clockMargin()).getEpochSecond() + 1;
+                  dated.replaceRow(row, task.toBuilder().setRequestEpochSecond(second).build());
+                } else if (!now.minus(context.config().lagBound())
+                    .isBefore(Instant.ofEpochSecond(task.getRequestEpochSecond()))) {
+                  ready.add(row);
+                }
+              }
+              return dated
+                  .commit()
+                  .thenCompose(
+                      unused ->
+                          Futures.runAll(
+                              ready, row -> context.scanLimiter().run(() -> runImport(row))));
+            },
+            context.scheduler());
+  }
+
+  private CompletableFuture<Void> runImport(StoredRow row) {
+    ImportTask task = row.parse(ImportTask.parser());
+    return context
+        .readDirectory(task.getDirectoryId(), List.of())
+        .thenCompose(
+            view ->
+                Table.HOLD.contains(row.address().key())
+                    ? runHold(row, task, view)
+                    : runRequestedImport(row, task, view));
+  }
+
+  private CompletableFuture<Void> runHold(
+      StoredRow row, ImportTask task, Optional<DirectoryView> view) {
+    boolean inPlace = view.isPresent() && view.get().prefix().equals(task.getPrefix());
+    Instant cutoff = inPlace ? Instant.MAX : Instant.ofEpochSecond(task.getRequestEpochSecond());
+    Index index = context.index();
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> index.getDirectories().isMerged(task.getDirectoryId(), timestamp))
+        .thenCompose(
+            merged ->
+                merged
+                    ? new ImportScan(
+                            context,
+                            row,
+                            task.getPrefix(),
+                            /* merged= */ true,
+                            cutoff,
+                            transaction -> {})
+                        .run()
+                    : completedFuture(Optional.of(row)))
+        .thenCompose(
+            scanned ->
+                scanned.map(current -> endHold(current, task)).orElse(completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> endHold(StoredRow row, ImportTask task) {
+    return context
+        .scanSlots(
+            task.getDirectoryId(),
+            /* tombstones= */ false,
+            page ->
+                passToSubdirectories(
+                    Table.HOLD,
+                    row,
+                    page,
+                    named -> named.getSlot().getEntry().getDirectory().getBackingPrefix()))
+        .thenCompose(
+            complete ->
+                !complete
+                    ? completedFuture(null)
+                    // This read applies the holds of subdirectories that were renamed before the
+                    // scan.
+                    : context
+                        .rows()
+                        .readRange(
+                            Schema.GLOBAL_PARTITION, Table.HOLD.newKey().add(task.getPrefix()), 1)
+                        .thenCompose(unused -> deleteTask(row)));
+  }
+
+  private CompletableFuture<Void> runRequestedImport(
+      StoredRow row, ImportTask task, Optional<DirectoryView> found) {
+    if (found.isEmpty() || (task.getShallow() && !found.get().merged())) {
+      return deleteTask(row);
+    }
+    DirectoryView view = found.get();
+    String prefix = view.getHiddenPrefix();
+    return context
+        .rows()
+        .isHeld(prefix)
+        .thenCompose(
+            held ->
+                held
+                    ? completedFuture(Optional.<StoredRow>empty())
+                    : new ImportScan(
+                            context, row, prefix, view.merged(), Instant.MAX, view::requireUnmoved)
+                        .run())
+        .thenCompose(
+            scanned ->
+                scanned
+                    .map(
+                        current ->
+                            task.getShallow() ? deleteTask(current) : endImport(current, view))
+                    .orElse(completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
+    return context
+        .scanSlots(
+            view.directory().getId(),
+            /* tombstones= */ false,
+            page ->
+                directChanges
+                    .queueSuspects(view, page)
+                    .thenCompose(
+                        unused ->
+                            passToSubdirectories(
+                                Table.IMPORT,
+                                row,
+                                page,
+                                named -> view.prefix() + named.getName() + "/")))
+        .thenCompose(complete -> complete ? deleteTask(row) : completedFuture(null));
+  }
+
+  /** A hold does not pass to a subdirectory that is backed elsewhere, which has its own. */
+  private CompletableFuture<Boolean> passToSubdirectories(
+      Table table, StoredRow row, List<NamedSlot> page, Function<NamedSlot, String> prefixGetter) {
+    ImportTask parent = row.parse(ImportTask.parser());
+    var changes = new ChangeBatch(context.index(), row::requireUnchanged);
+    for (NamedSlot named : page) {
+      long childId = named.getSlot().getEntry().getDirectory().getDirectoryId();
+      if (childId != 0
+          && (table == Table.IMPORT || prefixGetter.apply(named).startsWith(parent.getPrefix()))) {
+        var child =
+            ImportTask.newBuilder()
+                .setDirectoryId(childId)
+                .setPrefix(prefixGetter.apply(named))
+                .setRequestEpochSecond(parent.getRequestEpochSecond())
+                .build();
+        changes.add(
+            row,
+            transaction ->
+                Schema.locateImport(table, child.getPrefix(), childId).put(transaction, child));
+      }
+    }
+    return changes.commitAndCheck();
+  }
+
+  private CompletableFuture<Void> deleteTask(StoredRow row) {
+    return context.finishTask(row, transaction -> {});
+  }
+}

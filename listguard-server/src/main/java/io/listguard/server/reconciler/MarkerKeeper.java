@@ -1,0 +1,143 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.server.reconciler.proto.Marker;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Slot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each empty directory a marker at its path. It releases the markers that a rename left
+ * behind, and its own marker once the directory has a child.
+ */
+record MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
+  /** Returns the keys at which a directory with {@code prefix} can have a marker. */
+  static List<String> getMarkerKeys(String prefix) {
+    return prefix.isEmpty()
+        ? List.of()
+        : List.of(
+            prefix, prefix.substring(0, prefix.length() - 1) + DirectoryMarkers.LEGACY_SUFFIX);
+  }
+
+  static void releaseMarker(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
+    marker.delete(transaction);
+    recorder.releaseObject(
+        transaction,
+        marker.address().partition(),
+        getObjectKey(marker),
+        marker.parse(Marker.parser()).getEtag());
+  }
+
+  private static String getObjectKey(StoredRow marker) {
+    return Rows.getText(marker.address().key(), 1);
+  }
+
+  /** Runs the directory's marker {@code task}. Without one, it queues one if any work is needed. */
+  CompletableFuture<Void> reconcileMarkers(DirectoryView view, @Nullable PendingSlot task) {
+    CompletableFuture<Void> reconciled =
+        context
+            .rows()
+            .readMarkers(view.directory().getId())
+            .thenCompose(
+                markers ->
+                    needsMarker(view)
+                        .thenCompose(needed -> applyDecision(view, task, markers, needed)));
+    // The emptiness of a busy merged directory stays unknown, which must not stop its other tasks.
+    return Futures.recover(
+        reconciled, ConflictException.class, conflict -> queueTask(view, List.of()));
+  }
+
+  private CompletableFuture<Boolean> needsMarker(DirectoryView view) {
+    if (view.prefix().isEmpty() || view.slots().values().stream().anyMatch(Slot::hasEntry)) {
+      return completedFuture(false);
+    }
+    return context
+        .namespace()
+        .getOverlay()
+        .isEmpty(view.directory().entry().getDirectory(), view.timestamp());
+  }
+
+  private CompletableFuture<Void> applyDecision(
+      DirectoryView view, @Nullable PendingSlot task, List<StoredRow> markers, boolean needed) {
+    List<StoredRow> obsolete =
+        markers.stream()
+            .filter(
+                marker ->
+                    !getMarkerKeys(view.prefix()).contains(getObjectKey(marker))
+                        || !(needed || marker.parse(Marker.parser()).getAdopted()))
+            .toList();
+    boolean missing = needed && obsolete.size() == markers.size();
+    if (!obsolete.isEmpty() || (missing && task == null)) {
+      // The new task checks again, since the directory may have become empty meanwhile.
+      return queueTask(view, obsolete);
+    }
+    if (task == null) {
+      return completedFuture(null);
+    }
+    var changes = new ChangeBatch(context.index());
+    if (!missing) {
+      changes.deleteRow(task.row());
+      return changes.commit();
+    }
+    return writeMarker(view, task, changes).thenCompose(unused -> changes.commit());
+  }
+
+  private CompletableFuture<Void> queueTask(DirectoryView view, List<StoredRow> obsoleteMarkers) {
+    Transaction transaction = context.index().beginBackgroundTransaction();
+    obsoleteMarkers.forEach(marker -> releaseMarker(transaction, context.recorder(), marker));
+    context.recorder().addSlotTask(transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO);
+    return transaction.commit().thenRun(() -> {});
+  }
+
+  private CompletableFuture<Void> writeMarker(
+      DirectoryView view, PendingSlot task, ChangeBatch changes) {
+    String key = view.prefix();
+    if (!StoreProbe.isWithinKeyLimit(key)) {
+      task.reportProblem(context, changes, Problems.describeLongKey(key));
+      return completedFuture(null);
+    }
+    return isAvailable(key)
+        .thenCompose(
+            available ->
+                !available
+                    ? completedFuture(null)
+                    : context
+                        .probe()
+                        .findObject(key)
+                        .thenCompose(
+                            existing -> {
+                              if (existing.isPresent()) {
+                                // Another producer's marker serves as well.
+                                changes.deleteRow(task.row());
+                                return completedFuture(null);
+                              }
+                              ClaimAttempt attempt =
+                                  ClaimAttempt.createWrite(
+                                      context, view, Schema.MARKER_NAME, key, task.row()::delete);
+                              return sender.startAttempts(List.of(attempt), view::requireUnmoved);
+                            }));
+  }
+
+  private CompletableFuture<Boolean> isAvailable(String key) {
+    return context
+        .rows()
+        .isHeld(key)
+        .thenCompose(
+            held ->
+                held
+                    ? completedFuture(false)
+                    : context
+                        .rows()
+                        .findRows(List.of(key), context.schema()::locateOwned)
+                        .thenApply(Map::isEmpty));
+  }
+}

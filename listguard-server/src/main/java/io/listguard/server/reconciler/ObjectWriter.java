@@ -1,0 +1,163 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.CopySource;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.UploadPage;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.reconciler.proto.Claim;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a copy or a batch delete into store requests. */
+record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBytes) {
+  /** The name of the user metadata that holds the id of the claim that wrote the object. */
+  private static final String STAMP_NAME = "listguard-claim";
+
+  private static final int MAX_CONCURRENT_PARTS = 16;
+  private static final int MAX_DELETE_RETRIES = 4;
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(200);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+
+  static boolean hasStamp(ObjectHead head, Claim claim) {
+    return Long.toHexString(claim.getId()).equals(head.metadata().userMetadata().get(STAMP_NAME));
+  }
+
+  /** Returns the ETag of the new object. */
+  CompletableFuture<String> writeObject(ClaimAttempt attempt) {
+    FileEntry file = attempt.source();
+    Instant deadline = Instant.ofEpochSecond(attempt.claim().getDeadlineEpochSecond());
+    var source = new CopySource(file.getObjectKey(), WorkRecorder.getObjectEtag(file));
+    return readMetadata(file)
+        .thenCompose(
+            original -> {
+              Map<String, String> stamped = new TreeMap<>(original.userMetadata());
+              stamped.put(STAMP_NAME, Long.toHexString(attempt.claim().getId()));
+              var metadata = new ObjectMetadata(original.contentType(), stamped);
+              if (file.getObjectKey().isEmpty()) {
+                return store.putObject(attempt.key(), ByteBuffer.allocate(0), metadata, deadline);
+              }
+              if (file.getLength() <= maxSingleCopyBytes) {
+                return store.copyObject(source, attempt.key(), metadata, deadline);
+              }
+              return store
+                  .createUpload(attempt.key(), metadata, deadline)
+                  .thenCompose(upload -> copyParts(upload, source, file.getLength(), deadline));
+            });
+  }
+
+  /** An entry that was adopted from a listing lacks the metadata of its object. */
+  private CompletableFuture<ObjectMetadata> readMetadata(FileEntry file) {
+    boolean writtenByClient =
+        !StagingKeys.isNaturalKey(file.getObjectKey()) && file.getObjectEtag().isEmpty();
+    if (writtenByClient || !file.getContentType().isEmpty()) {
+      return completedFuture(new ObjectMetadata(file.getContentType(), file.getUserMetadataMap()));
+    }
+    return store
+        .headObject(file.getObjectKey())
+        .thenApply(
+            head -> {
+              String expectedEtag = WorkRecorder.getObjectEtag(file);
+              if (!head.summary().etag().equals(expectedEtag)) {
+                throw new ObjectStoreException(
+                    ObjectStoreException.Kind.PRECONDITION_FAILED,
+                    "The source has ETag " + head.summary().etag() + ", not " + expectedEtag);
+              }
+              return head.metadata();
+            });
+  }
+
+  private CompletableFuture<String> copyParts(
+      MultipartUpload upload, CopySource source, long length, Instant deadline) {
+    long partBytes =
+        Math.max(
+            maxSingleCopyBytes,
+            LongMath.divide(length, ObjectStore.MAX_PART_COUNT, RoundingMode.CEILING));
+    int partCount = (int) LongMath.divide(length, partBytes, RoundingMode.CEILING);
+    var limiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PARTS);
+    return Futures.mapAll(
+            IntStream.range(0, partCount).boxed().toList(),
+            part -> {
+              long offset = part * partBytes;
+              long byteCount = Math.min(partBytes, length - offset);
+              return limiter.run(
+                  () -> store.copyPart(upload, part + 1, source, offset, byteCount, deadline));
+            })
+        .thenCompose(parts -> store.completeUpload(upload, parts, deadline));
+  }
+
+  /** Aborts the unfinished uploads under {@code prefix} that {@code isAbandoned} selects. */
+  CompletableFuture<Void> abortUploads(
+      String prefix, Function<UploadPage.PendingUpload, CompletableFuture<Boolean>> isAbandoned) {
+    var startAfter = new AtomicReference<@Nullable MultipartUpload>();
+    Function<UploadPage.PendingUpload, CompletableFuture<Void>> abortIfAbandoned =
+        pending ->
+            isAbandoned
+                .apply(pending)
+                .thenCompose(
+                    abandoned ->
+                        abandoned
+                            ? store.abortUpload(pending.upload(), null)
+                            : completedFuture(null));
+    return Futures.repeatWhile(
+        () ->
+            store
+                .listUploads(prefix, startAfter.get())
+                .thenCompose(
+                    page -> {
+                      startAfter.set(page.nextStartAfter());
+                      return Futures.runAll(page.uploads(), abortIfAbandoned)
+                          .thenApply(unused -> page.nextStartAfter() != null);
+                    }));
+  }
+
+  /** Returns the keys that were not deleted. Throttled keys are sent again with backoff. */
+  CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
+      List<String> keys, @Nullable Instant deadline) {
+    return deleteObjects(keys, deadline, new LinkedHashMap<>(), 0);
+  }
+
+  private CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
+      List<String> keys,
+      @Nullable Instant deadline,
+      Map<String, ObjectStoreException> failures,
+      int retryCount) {
+    return store
+        .deleteObjects(keys, deadline)
+        .thenCompose(
+            failed -> {
+              keys.forEach(failures::remove);
+              failures.putAll(failed);
+              List<String> retried =
+                  List.copyOf(
+                      Maps.filterValues(failed, ObjectStoreException::isTransient).keySet());
+              if (retried.isEmpty() || retryCount == MAX_DELETE_RETRIES) {
+                return completedFuture(failures);
+              }
+              return Futures.backOff(scheduler, retryCount, INITIAL_DELAY, MAX_DELAY)
+                  .thenCompose(
+                      unused -> deleteObjects(retried, deadline, failures, retryCount + 1));
+            });
+  }
+}

@@ -1,0 +1,141 @@
+package io.listguard.server.reconciler;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Slot;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * What the reconciler's stages share on one node.
+ *
+ * @param directoryLimiter bounds the directories and prefixes that are being handled
+ * @param scanLimiter bounds the directories that are being scanned, each a page at a time
+ */
+record ReconcilerContext(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    NamespaceService namespace,
+    Index index,
+    ObjectStore store,
+    Schema schema,
+    WorkRecorder recorder,
+    RowFinder rows,
+    StoreProbe probe,
+    StoreClock clock,
+    ReconcilerMonitor monitor,
+    ConcurrencyLimiter directoryLimiter,
+    ConcurrencyLimiter scanLimiter) {
+  private static final int SLOT_PAGE_SIZE = 4096;
+
+  /** Groups {@code items} by directory or prefix, and runs {@code action} on each group. */
+  <K, T> CompletableFuture<Void> forEachGroup(
+      Collection<T> items,
+      Function<T, K> classifier,
+      BiFunction<K, List<T>, CompletableFuture<Void>> action) {
+    return Futures.runAll(
+        Multimaps.asMap(Multimaps.index(items, classifier::apply)).entrySet(),
+        group -> directoryLimiter.run(() -> action.apply(group.getKey(), group.getValue())));
+  }
+
+  /** Deletes the {@code row} of a task together with {@code change}, unless the row has changed. */
+  CompletableFuture<Void> finishTask(StoredRow row, Consumer<Transaction> change) {
+    var changes = new ChangeBatch(index, change);
+    changes.deleteRow(row);
+    return changes.commit();
+  }
+
+  /** Reads a directory's path and slots at a new timestamp. Returns nothing if it is deleted. */
+  CompletableFuture<Optional<DirectoryView>> readDirectory(
+      long directoryId, Collection<String> names) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                namespace
+                    .getPaths()
+                    .findDirectory(directoryId, timestamp)
+                    .thenCompose(
+                        found ->
+                            found.isEmpty()
+                                ? completedFuture(Optional.empty())
+                                : readSlots(found.get(), names, timestamp)));
+  }
+
+  private CompletableFuture<Optional<DirectoryView>> readSlots(
+      IndexedDirectory directory, Collection<String> names, long timestamp) {
+    List<String> slotNames =
+        names.stream().filter(name -> !name.equals(Schema.MARKER_NAME)).toList();
+    return index
+        .getDirectories()
+        .getSlots(directory.getId(), slotNames, timestamp, timestamp)
+        .thenApply(
+            read -> {
+              Map<String, Slot> slots = new LinkedHashMap<>();
+              read.slots().forEach(named -> slots.put(named.getName(), named.getSlot()));
+              return Optional.of(
+                  new DirectoryView(
+                      directory, directory.path().toPrefix(), timestamp, read.merged(), slots));
+            });
+  }
+
+  /**
+   * Visits pages of entries or tombstones, each read at a new timestamp, and returns false if
+   * {@code visitor} ended the scan by returning false.
+   */
+  CompletableFuture<Boolean> scanSlots(
+      long directoryId,
+      boolean tombstones,
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    var startAfter = new AtomicReference<>("");
+    var accepted = new AtomicBoolean();
+    return Futures.repeatWhile(
+            () ->
+                index
+                    .takeTimestamp()
+                    .thenCompose(
+                        timestamp ->
+                            index
+                                .getDirectories()
+                                .scanPage(
+                                    directoryId,
+                                    tombstones,
+                                    requireNonNull(startAfter.get()),
+                                    SLOT_PAGE_SIZE,
+                                    timestamp))
+                    .thenComposeAsync(
+                        page -> {
+                          startAfter.set(Strings.nullToEmpty(page.resumeAfter()));
+                          return visitor
+                              .apply(page.slots())
+                              .thenApply(
+                                  more -> {
+                                    accepted.set(more);
+                                    return more && page.resumeAfter() != null;
+                                  });
+                        },
+                        scheduler))
+        .thenApply(unused -> accepted.get());
+  }
+}

@@ -1,0 +1,159 @@
+package io.listguard.server.reconciler;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.common.ValueType;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.ReconcilerStatus;
+import io.listguard.server.transaction.Periodic;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The metrics and alarms of the lanes that this node drives. */
+final class ReconcilerMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ReconcilerMonitor.class);
+  private static final Duration LAG_ALARM_DURATION = Duration.ofHours(1);
+  private static final Duration STORE_ALARM_DURATION = Duration.ofMinutes(1);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
+
+  enum Event {
+    WRITTEN_OBJECT,
+    DELETED_OBJECT,
+    DELETED_STAGING_OBJECT,
+    PRUNED_TOMBSTONE,
+    FAILED_REQUEST
+  }
+
+  /** A warning that lasts for some time after its latest cause. */
+  private final class Alarm {
+    private final Duration duration;
+    private String message = "";
+    private long raisedNanos;
+
+    Alarm(Duration duration) {
+      this.duration = duration;
+    }
+
+    synchronized void raise(String newMessage) {
+      if (message.isEmpty() || scheduler.nanoTime() - raisedNanos > LOG_INTERVAL.toNanos()) {
+        LOG.warn("{}", newMessage);
+        message = newMessage;
+        raisedNanos = scheduler.nanoTime();
+      }
+    }
+
+    synchronized void addTo(NodeStatus.Builder status) {
+      if (!message.isEmpty() && scheduler.nanoTime() - raisedNanos < duration.toNanos()) {
+        status.addWarnings(message);
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Map<WorkScanner.Lane, LaneSummary> summaries = new LinkedHashMap<>();
+  private final Map<Event, Counter> eventCounters = new EnumMap<>(Event.class);
+  private final Counter lagViolations;
+  private final Alarm lagAlarm = new Alarm(LAG_ALARM_DURATION);
+  private final Alarm storeAlarm = new Alarm(STORE_ALARM_DURATION);
+
+  ReconcilerMonitor(Scheduler scheduler, MeterRegistry metrics) {
+    this.scheduler = scheduler;
+    lagViolations = metrics.counter("listguard.store.lag.violations");
+    for (Event event : Event.values()) {
+      eventCounters.put(
+          event,
+          metrics.counter("listguard.reconciler.events", "event", ValueType.formatConstant(event)));
+    }
+    for (WorkQueue queue : WorkQueue.values()) {
+      metrics.gauge(
+          "listguard.reconciler.backlog",
+          Tags.of("queue", ValueType.formatConstant(queue)),
+          this,
+          monitor -> (double) monitor.countRows(queue));
+    }
+    metrics.gauge(
+        "listguard.reconciler.backlog.age.seconds",
+        this,
+        monitor -> (double) monitor.getStatus().getBacklogAgeSeconds());
+    metrics.gauge(
+        "listguard.reconciler.problems",
+        this,
+        monitor -> (double) monitor.getStatus().getBacklog().getProblemCount());
+  }
+
+  void countEvent(Event event) {
+    requireNonNull(eventCounters.get(event)).increment();
+  }
+
+  void reportLagViolation(String observation) {
+    lagViolations.increment();
+    lagAlarm.raise(
+        "Lag violation: "
+            + observation
+            + ". Either store.lag-bound is too low, or the key was changed directly");
+  }
+
+  /** Handles the failure of work that a later scan repeats. */
+  @Nullable Void reportFailure(Throwable failure) {
+    if (Futures.unwrap(failure) instanceof ObjectStoreException e) {
+      storeAlarm.raise("The reconciler cannot use the store: " + e.getMessage());
+    } else {
+      Periodic.ignoreResult(CompletableFuture.failedFuture(failure));
+    }
+    return null;
+  }
+
+  synchronized void recordScan(WorkScanner.Lane lane, LaneSummary summary) {
+    summaries.put(lane, summary);
+  }
+
+  private synchronized long countRows(WorkQueue queue) {
+    return Maps.filterKeys(summaries, lane -> lane.queue() == queue).values().stream()
+        .mapToLong(summary -> summary.rowCount)
+        .sum();
+  }
+
+  private synchronized ReconcilerStatus getStatus() {
+    var backlog = new BacklogBuilder();
+    summaries.forEach(
+        (lane, summary) -> {
+          backlog.addPending(lane.queue(), summary.rowCount - summary.problemCount);
+          backlog.addProblems(summary.problemCount, summary.sampleProblem);
+        });
+    long overdueNanos =
+        summaries.values().stream().mapToLong(summary -> summary.overdueNanos).max().orElse(0);
+    return ReconcilerStatus.newBuilder()
+        .setBacklog(backlog.build())
+        .setBacklogAgeSeconds(Duration.ofNanos(overdueNanos).toSeconds())
+        .setPrunedTombstoneCount(
+            (long) requireNonNull(eventCounters.get(Event.PRUNED_TOMBSTONE)).count())
+        .setLagViolationCount((long) lagViolations.count())
+        .build();
+  }
+
+  void fillStatus(NodeStatus.Builder status) {
+    Backlog backlog = status.setReconciler(getStatus()).getReconciler().getBacklog();
+    lagAlarm.addTo(status);
+    storeAlarm.addTo(status);
+    if (backlog.getProblemCount() > 0) {
+      status.addWarnings(
+          backlog.getProblemCount()
+              + " paths cannot converge, for example: "
+              + backlog.getProblems(0));
+    }
+  }
+}

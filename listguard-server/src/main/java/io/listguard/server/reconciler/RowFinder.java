@@ -1,0 +1,225 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.server.storage.Row;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.proto.RowQuery;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads the reconciler's rows. Each call reads at a timestamp that it takes itself, so it sees the
+ * whole of every transaction of which an earlier call saw a part.
+ */
+record RowFinder(Scheduler scheduler, Index index, Schema schema) {
+  private static final int PAGE_SIZE = 4096;
+  private static final int MIN_PARTITION_PAGE_SIZE = 256;
+  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  static RowQuery createRangeQuery(KeyBuilder prefix, int limit) {
+    return createRangeQuery(prefix.build(), prefix.buildPrefixEnd(), limit);
+  }
+
+  private static RowQuery createRangeQuery(ByteString startKey, ByteString endKey, int limit) {
+    return RowQuery.newBuilder().setStartKey(startKey).setEndKey(endKey).setLimit(limit).build();
+  }
+
+  static ByteString getSuccessor(ByteString key) {
+    return key.concat(ZERO_BYTE);
+  }
+
+  /** Runs {@code queries} in order. The future completes on the scheduler. */
+  CompletableFuture<List<List<StoredRow>>> runQueries(int partition, List<RowQuery> queries) {
+    Function<Row, StoredRow> locate =
+        row -> new StoredRow(new RowAddress(partition, row.key()), row.value());
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> index.readRows(partition, queries, timestamp))
+        .thenApplyAsync(
+            results -> results.stream().map(rows -> rows.stream().map(locate).toList()).toList(),
+            scheduler);
+  }
+
+  CompletableFuture<List<StoredRow>> readRange(int partition, KeyBuilder prefix, int limit) {
+    return runQueries(partition, List.of(createRangeQuery(prefix, limit)))
+        .thenApply(results -> results.get(0));
+  }
+
+  CompletableFuture<List<StoredRow>> readMarkers(long directoryId) {
+    return readRange(
+        DirectoryIds.getLinkPartition(directoryId),
+        Table.MARKER.newKey().add(directoryId),
+        PAGE_SIZE);
+  }
+
+  /** Returns the row of each of {@code items} that has one. */
+  <T> CompletableFuture<Map<T, StoredRow>> findRows(
+      Collection<T> items, Function<T, RowAddress> locator) {
+    Map<Integer, Map<T, RowQuery>> queries = new TreeMap<>();
+    for (T item : items) {
+      RowAddress address = locator.apply(item);
+      queries
+          .computeIfAbsent(address.partition(), unused -> new LinkedHashMap<>())
+          .put(item, RowQuery.newBuilder().setStartKey(address.key()).build());
+    }
+    return Futures.mapAll(
+            queries.entrySet(), group -> findFirstRows(group.getKey(), group.getValue()))
+        .thenApply(RowFinder::mergeMaps);
+  }
+
+  static <T> Map<T, StoredRow> mergeMaps(List<Map<T, StoredRow>> maps) {
+    Map<T, StoredRow> merged = new LinkedHashMap<>();
+    maps.forEach(merged::putAll);
+    return merged;
+  }
+
+  /** Returns the row of each item whose query, for one row at most, finds one. */
+  <T> CompletableFuture<Map<T, StoredRow>> findFirstRows(int partition, Map<T, RowQuery> queries) {
+    return runQueries(partition, List.copyOf(queries.values()))
+        .thenApply(
+            results -> {
+              Map<T, StoredRow> found = new LinkedHashMap<>();
+              Iterator<List<StoredRow>> rows = results.iterator();
+              for (T item : queries.keySet()) {
+                rows.next().forEach(row -> found.put(item, row));
+              }
+              return found;
+            });
+  }
+
+  /**
+   * Returns whether a hold covers {@code prefix}. A hold passes to subdirectories before it ends,
+   * so the ancestors are read from the top down.
+   */
+  CompletableFuture<Boolean> isHeld(String prefix) {
+    List<RowQuery> queries = new ArrayList<>();
+    for (int end = prefix.indexOf('/'); end >= 0; end = prefix.indexOf('/', end + 1)) {
+      queries.add(
+          createRangeQuery(Schema.newImportKey(Table.HOLD, prefix.substring(0, end + 1)), 1));
+    }
+    return queries.isEmpty()
+        ? completedFuture(false)
+        : runQueries(Schema.GLOBAL_PARTITION, queries)
+            .thenApply(results -> !results.stream().allMatch(List::isEmpty));
+  }
+
+  /**
+   * Returns those of the sibling {@code keys} that have no hold and no owned object, and so no
+   * claim, at or under them. A hold turns into owned objects, so it is read first.
+   */
+  CompletableFuture<List<String>> findUnreferenced(List<String> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(keys);
+    }
+    List<String> prefixes = keys.stream().map(key -> key + "/").sorted(Rows::compareText).toList();
+    Set<String> referenced = ConcurrentHashMap.newKeySet();
+    Consumer<Map<String, StoredRow>> collect = found -> referenced.addAll(found.keySet());
+    return findUnder(Table.HOLD, Schema.GLOBAL_PARTITION, prefixes)
+        .thenAccept(collect)
+        .thenCompose(
+            unused ->
+                Futures.runAll(
+                    schema.getPartitions(),
+                    partition ->
+                        findUnder(Table.OWNED_OBJECT, partition, prefixes).thenAccept(collect)))
+        .thenCompose(
+            unused ->
+                findRows(
+                    keys.stream()
+                        .flatMap(key -> Stream.of(key, key + DirectoryMarkers.LEGACY_SUFFIX))
+                        .toList(),
+                    schema::locateOwned))
+        .thenAccept(collect)
+        .thenApply(
+            unused ->
+                keys.stream()
+                    .filter(key -> Collections.disjoint(referenced, StoreProbe.getKeyForms(key)))
+                    .toList());
+  }
+
+  /** Finds a row under each of the sorted {@code prefixes}, with one query if there is none. */
+  private CompletableFuture<Map<String, StoredRow>> findUnder(
+      Table table, int partition, List<String> prefixes) {
+    RowQuery span =
+        createRangeQuery(
+            table.newKey().add(prefixes.get(0)).build(),
+            table.newKey().add(prefixes.get(prefixes.size() - 1)).buildPrefixEnd(),
+            1);
+    return runQueries(partition, List.of(span))
+        .thenCompose(
+            results ->
+                results.get(0).isEmpty()
+                    ? completedFuture(Map.of())
+                    : findFirstRows(
+                        partition,
+                        Maps.toMap(
+                            prefixes, prefix -> createRangeQuery(table.newKey().add(prefix), 1))));
+  }
+
+  CompletableFuture<Void> scanRows(
+      List<Integer> partitions,
+      KeyBuilder prefix,
+      Function<List<StoredRow>, CompletableFuture<Boolean>> visitor) {
+    return scanRows(partitions, prefix.build(), prefix.buildPrefixEnd(), visitor);
+  }
+
+  /** Visits a key range of several partitions in sorted pages, until {@code visitor} is false. */
+  CompletableFuture<Void> scanRows(
+      List<Integer> partitions,
+      ByteString startKey,
+      ByteString endKey,
+      Function<List<StoredRow>, CompletableFuture<Boolean>> visitor) {
+    int limit = Math.max(MIN_PARTITION_PAGE_SIZE, PAGE_SIZE / partitions.size());
+    Queue<ByteString> nextKey = new ArrayDeque<>(List.of(startKey));
+    return Futures.repeatWhile(
+        () -> {
+          List<RowQuery> query = List.of(createRangeQuery(nextKey.remove(), endKey, limit));
+          return Futures.mapAll(partitions, partition -> runQueries(partition, query))
+              .thenCompose(
+                  results -> {
+                    ByteString pageEnd =
+                        results.stream()
+                            .map(result -> result.get(0))
+                            .filter(rows -> rows.size() == limit)
+                            .map(rows -> getSuccessor(rows.get(limit - 1).address().key()))
+                            .min(KEY_ORDER)
+                            .orElse(endKey);
+                    nextKey.add(pageEnd);
+                    List<StoredRow> page =
+                        results.stream()
+                            .flatMap(result -> result.get(0).stream())
+                            .filter(row -> KEY_ORDER.compare(row.address().key(), pageEnd) < 0)
+                            .sorted(Comparator.comparing(row -> row.address().key(), KEY_ORDER))
+                            .toList();
+                    return visitor.apply(page).thenApply(more -> more && !pageEnd.equals(endKey));
+                  });
+        });
+  }
+}

@@ -1,0 +1,72 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.server.transaction.proto.Slot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Routes each due task by what its slot holds now. A task is removed only on condition that it has
+ * not been rewritten, so a concurrent change keeps its own task. A blocked task is left unchanged.
+ */
+record SlotTaskRunner(
+    ReconcilerContext context,
+    Relocator relocator,
+    Pruner pruner,
+    MarkerKeeper markers,
+    DirectChanges directChanges) {
+  CompletableFuture<Void> runTasks(List<StoredRow> rows) {
+    return context.forEachGroup(
+        rows, row -> Schema.getSlotKey(row).directoryId(), this::runDirectoryTasks);
+  }
+
+  private CompletableFuture<Void> runDirectoryTasks(long directoryId, List<StoredRow> rows) {
+    // After a split a slot can have a task in two partitions. The second waits for the next scan.
+    Map<String, PendingSlot> tasks = new LinkedHashMap<>();
+    rows.stream()
+        .map(PendingSlot::parse)
+        .forEach(pending -> tasks.putIfAbsent(pending.name(), pending));
+    return context
+        .readDirectory(directoryId, tasks.keySet())
+        .thenComposeAsync(
+            view -> {
+              if (view.isPresent()) {
+                // Any task may mean that the directory has become empty, so the markers come first.
+                return markers
+                    .reconcileMarkers(view.get(), tasks.remove(Schema.MARKER_NAME))
+                    .thenCompose(unused -> routeTasks(view.get(), tasks.values()));
+              }
+              var changes = new ChangeBatch(context.index());
+              rows.forEach(changes::deleteRow);
+              return changes.commit();
+            },
+            context.scheduler());
+  }
+
+  private CompletableFuture<Void> routeTasks(DirectoryView view, Collection<PendingSlot> tasks) {
+    var changes = new ChangeBatch(context.index(), view::requireUnmoved);
+    List<PendingSlot> tombstones = new ArrayList<>();
+    List<PendingSlot> displacedFiles = new ArrayList<>();
+    List<PendingSlot> suspects = new ArrayList<>();
+    for (PendingSlot pending : tasks) {
+      Slot slot = view.getSlot(pending.name());
+      if (slot.hasTombstone()) {
+        tombstones.add(pending);
+      } else if (Relocator.isDisplaced(slot.getEntry(), view.prefix() + pending.name())) {
+        displacedFiles.add(pending);
+      } else if (slot.hasEntry() && slot.getVersion() == pending.task().getSuspectVersion()) {
+        suspects.add(pending);
+      } else {
+        changes.deleteRow(pending.row());
+      }
+    }
+    return CompletableFuture.allOf(
+            pruner.pruneTombstones(view, tombstones, changes),
+            relocator.relocateFiles(view, displacedFiles, changes),
+            directChanges.confirmSuspects(view, suspects, changes))
+        .thenCompose(unused -> changes.commit());
+  }
+}

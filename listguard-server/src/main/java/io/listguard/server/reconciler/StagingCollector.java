@@ -1,0 +1,158 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes staging objects. Their keys are never reused, so no claim and no deadline is needed.
+ *
+ * <p>Invariant: a committed staging object has an ownership row until its delete was acknowledged.
+ * An object counts as abandoned only if its lease is found revoked, which rules out a later commit,
+ * and then no partition has such a row. Neither fact depends on the lag bound.
+ */
+record StagingCollector(
+    ReconcilerContext context, LeaseService leases, ObjectWriter writer, StagingKeys stagingKeys) {
+  CompletableFuture<Void> revokeLeases(List<StoredRow> expiredLeases) {
+    var changes = new ChangeBatch(context.index());
+    expiredLeases.forEach(
+        lease -> changes.add(lease, transaction -> LeaseService.revokeLease(transaction, lease)));
+    return changes.commit();
+  }
+
+  CompletableFuture<Void> deleteReleased(List<StoredRow> rows) {
+    return Futures.runAll(
+        Lists.partition(rows, ObjectStore.MAX_KEYS_PER_REQUEST),
+        batch -> context.scanLimiter().run(() -> deleteBatch(batch)));
+  }
+
+  private CompletableFuture<Void> deleteBatch(List<StoredRow> rows) {
+    return writer
+        .deleteObjects(rows.stream().map(Schema::getObjectKey).toList(), null)
+        .thenCompose(
+            failures -> {
+              List<StoredRow> deleted =
+                  rows.stream()
+                      .filter(row -> !failures.containsKey(Schema.getObjectKey(row)))
+                      .toList();
+              return findOwnershipRows(deleted)
+                  .thenCompose(
+                      owners -> {
+                        var changes = new ChangeBatch(context.index());
+                        for (StoredRow row : deleted) {
+                          StoredRow owner = owners.getOrDefault(row, row);
+                          changes.add(
+                              owner.address().partition(),
+                              transaction -> {
+                                row.address().delete(transaction);
+                                owner.address().delete(transaction);
+                              },
+                              () ->
+                                  context
+                                      .monitor()
+                                      .countEvent(ReconcilerMonitor.Event.DELETED_STAGING_OBJECT));
+                        }
+                        return changes.commit();
+                      });
+            });
+  }
+
+  /** The row is in the partition of the release, unless the file was renamed or split off. */
+  private CompletableFuture<Map<StoredRow, StoredRow>> findOwnershipRows(List<StoredRow> released) {
+    return context
+        .rows()
+        .findRows(released, row -> locateOwned(row, row.address().partition()))
+        .thenCompose(
+            local -> {
+              List<StoredRow> remaining =
+                  released.stream().filter(row -> !local.containsKey(row)).toList();
+              return Futures.mapAll(
+                      context.schema().getPartitions(),
+                      partition ->
+                          context.rows().findRows(remaining, row -> locateOwned(row, partition)))
+                  .thenApply(
+                      remote -> RowFinder.mergeMaps(List.of(local, RowFinder.mergeMaps(remote))));
+            });
+  }
+
+  private static RowAddress locateOwned(StoredRow released, int partition) {
+    return new RowAddress(partition, Schema.getOwnedKey(Schema.getObjectKey(released)));
+  }
+
+  /** Deletes the objects and aborts the multipart uploads whose commit never arrived. */
+  CompletableFuture<Void> sweepAbandoned() {
+    return context
+        .probe()
+        .listObjects(
+            StagingKeys.PREFIX,
+            objects ->
+                findRevoked(Lists.transform(objects, ObjectSummary::key))
+                    .thenCompose(this::deleteUnowned)
+                    .thenApply(unused -> true))
+        .thenCompose(
+            unused ->
+                writer.abortUploads(
+                    StagingKeys.PREFIX,
+                    pending ->
+                        findRevoked(List.of(pending.upload().key()))
+                            .thenApply(keys -> !keys.isEmpty())));
+  }
+
+  /** Returns those of the sorted {@code keys} whose lease is revoked, in the same order. */
+  private CompletableFuture<List<String>> findRevoked(List<String> keys) {
+    Map<Long, List<String>> keysByLease = new LinkedHashMap<>();
+    for (String key : keys) {
+      stagingKeys
+          .parseLeaseId(key)
+          .ifPresent(
+              leaseId ->
+                  keysByLease.computeIfAbsent(leaseId, unused -> new ArrayList<>()).add(key));
+    }
+    return context
+        .index()
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                Futures.mapAll(
+                    keysByLease.entrySet(),
+                    lease ->
+                        leases
+                            .isRevoked(lease.getKey(), timestamp)
+                            .thenApply(revoked -> revoked ? lease.getValue() : List.<String>of())))
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<Void> deleteUnowned(List<String> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(null);
+    }
+    Map<ByteString, String> unowned =
+        new LinkedHashMap<>(Maps.uniqueIndex(keys, Schema::getOwnedKey));
+    return context
+        .rows()
+        .scanRows(
+            context.schema().getPartitions(),
+            Schema.getOwnedKey(Collections.min(keys)),
+            RowFinder.getSuccessor(Schema.getOwnedKey(Collections.max(keys))),
+            page -> {
+              page.forEach(row -> unowned.remove(row.address().key()));
+              return completedFuture(true);
+            })
+        .thenCompose(
+            unused ->
+                unowned.isEmpty()
+                    ? completedFuture(null)
+                    : writer.deleteObjects(List.copyOf(unowned.values()), null).thenRun(() -> {}));
+  }
+}

@@ -1,0 +1,160 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Strings;
+import com.google.common.base.Utf8;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.server.transaction.Rows;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Checks many keys with few LIST requests, skipping the ranges between them. */
+record StoreProbe(Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter) {
+
+  /** A page has this many keys for each target that the previous page covered. */
+  private static final int KEYS_PER_TARGET = 32;
+
+  /** The objects and common prefixes that the store showed. */
+  record Observation(Map<String, ObjectSummary> objects, Set<String> prefixes) {
+    boolean contains(String target) {
+      return objects.containsKey(target) || prefixes.contains(target);
+    }
+
+    /** Returns the first of {@link StoreProbe#getKeyForms} that the store showed. */
+    Optional<String> findShownForm(String key) {
+      return getKeyForms(key).stream().filter(this::contains).findFirst();
+    }
+  }
+
+  /** Returns the object keys and the common prefix that make the name of {@code key} visible. */
+  static List<String> getKeyForms(String key) {
+    return List.of(key, key + "/", key + DirectoryMarkers.LEGACY_SUFFIX);
+  }
+
+  static boolean isWithinKeyLimit(String key) {
+    return Utf8.encodedLength(key) <= ObjectStore.MAX_KEY_BYTES;
+  }
+
+  /** Returns the greatest key or common prefix of {@code page}, or an empty string. */
+  static String getLastKey(ListPage page) {
+    return Stream.concat(
+            page.objects().stream().map(ObjectSummary::key), page.commonPrefixes().stream())
+        .max(Rows::compareText)
+        .orElse("");
+  }
+
+  /** The future completes on the scheduler. */
+  CompletableFuture<ListPage> listPage(ListRequest request) {
+    return limiter.run(() -> store.listObjects(request)).thenApplyAsync(page -> page, scheduler);
+  }
+
+  /** Visits every object under {@code prefix}, until {@code visitor} returns false. */
+  CompletableFuture<Void> listObjects(
+      String prefix, Function<List<ObjectSummary>, CompletableFuture<Boolean>> visitor) {
+    return ListPages.visit(
+        this::listPage, ListRequest.ofPrefix(prefix), page -> visitor.apply(page.objects()));
+  }
+
+  CompletableFuture<Optional<ObjectHead>> findHead(String key) {
+    return limiter
+        .run(() -> store.headObject(key))
+        .thenApply(Optional::of)
+        .exceptionally(
+            failure -> {
+              if (ObjectStoreException.hasKind(failure, ObjectStoreException.Kind.NOT_FOUND)) {
+                return Optional.empty();
+              }
+              throw new CompletionException(failure);
+            });
+  }
+
+  CompletableFuture<Optional<ObjectSummary>> findObject(String key) {
+    return observeKeys(Schema.getParentPrefix(key), List.of(key))
+        .thenApply(observation -> Optional.ofNullable(observation.objects().get(key)));
+  }
+
+  /** Looks for every form of each of {@code keys}, which are in the listing of {@code prefix}. */
+  CompletableFuture<Observation> observeNames(String prefix, List<String> keys) {
+    return observeKeys(prefix, keys.stream().flatMap(key -> getKeyForms(key).stream()).toList());
+  }
+
+  /** Looks for {@code targets}: keys and common prefixes in the listing of {@code prefix}. */
+  CompletableFuture<Observation> observeKeys(String prefix, Collection<String> targets) {
+    NavigableSet<String> remaining = new TreeSet<>(Rows::compareText);
+    targets.stream().filter(StoreProbe::isWithinKeyLimit).forEach(remaining::add);
+    var observation = new Observation(new HashMap<>(), new HashSet<>());
+    if (remaining.isEmpty()) {
+      return completedFuture(observation);
+    }
+    String shared = Strings.commonPrefix(remaining.first(), remaining.last());
+    boolean endsInChildPrefix = shared.length() > prefix.length() && shared.endsWith("/");
+    ListRequest first =
+        ListRequest.ofDirectory(endsInChildPrefix ? dropLastCharacter(shared) : shared);
+    Queue<ListRequest> next = new ArrayDeque<>();
+    next.add(skipTo(first, remaining.first()).withMaxKeys(getPageSize(remaining.size())));
+    return Futures.repeatWhile(
+            () ->
+                listPage(next.remove())
+                    .thenApply(
+                        page -> {
+                          page.objects().stream()
+                              .filter(object -> remaining.contains(object.key()))
+                              .forEach(object -> observation.objects().put(object.key(), object));
+                          page.commonPrefixes().stream()
+                              .filter(remaining::contains)
+                              .forEach(observation.prefixes()::add);
+                          String lastKey = getLastKey(page);
+                          Set<String> covered = remaining.headSet(lastKey, true);
+                          ListRequest request = first.withMaxKeys(getPageSize(covered.size()));
+                          covered.clear();
+                          if (remaining.isEmpty() || page.nextContinuationToken() == null) {
+                            return false;
+                          }
+                          ListRequest skipping = skipTo(request, remaining.first());
+                          return next.add(
+                              Rows.compareText(skipping.startAfter(), lastKey) > 0
+                                      && !lastKey.isEmpty()
+                                  ? skipping
+                                  : request.withContinuationToken(page.nextContinuationToken()));
+                        }))
+        .thenApply(unused -> observation);
+  }
+
+  private static int getPageSize(int targetCount) {
+    return targetCount == 0
+        ? ObjectStore.MAX_KEYS_PER_REQUEST
+        : Math.min(targetCount * KEYS_PER_TARGET, ObjectStore.MAX_KEYS_PER_REQUEST);
+  }
+
+  private static ListRequest skipTo(ListRequest request, String target) {
+    return request.withStartAfter(dropLastCharacter(target));
+  }
+
+  private static String dropLastCharacter(String text) {
+    return text.substring(0, text.offsetByCodePoints(text.length(), -1));
+  }
+}

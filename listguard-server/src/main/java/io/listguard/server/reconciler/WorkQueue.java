@@ -1,0 +1,58 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.reconciler.proto.DirectoryTask;
+import io.listguard.server.reconciler.proto.Lease;
+import io.listguard.server.reconciler.proto.ReleasedObject;
+import io.listguard.server.reconciler.proto.SlotTask;
+import io.listguard.server.transaction.Table;
+
+/** The tables whose rows are pending work, in the order in which work usually passes them. */
+enum WorkQueue {
+  HOLDS(Table.HOLD),
+  IMPORTS(Table.IMPORT),
+  MOVED_DIRECTORIES(Table.MOVED_DIRECTORY),
+  DELETED_DIRECTORIES(Table.DELETED_DIRECTORY),
+  NAMES(Table.SLOT_TASK),
+  CLAIMS(Table.CLAIM),
+  RELEASED_OBJECTS(Table.RELEASED_OBJECT),
+  UPLOAD_LEASES(Table.UPLOAD_LEASE);
+
+  /**
+   * What rows of all queues have in common.
+   *
+   * @param dueTimestamp 0 for work that waits for the store's clock
+   * @param problem empty unless the work needs an operator
+   */
+  record State(long dueTimestamp, String problem) {}
+
+  private final Table table;
+
+  WorkQueue(Table table) {
+    this.table = table;
+  }
+
+  Table getTable() {
+    return table;
+  }
+
+  State parseState(StoredRow row) {
+    return switch (this) {
+      case HOLDS, IMPORTS -> new State(0, "");
+      case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
+          new State(row.parse(DirectoryTask.parser()).getDueTimestamp(), "");
+      case NAMES -> {
+        SlotTask task = row.parse(SlotTask.parser());
+        yield new State(task.getDueTimestamp(), task.getProblem());
+      }
+      case CLAIMS -> new State(0, row.parse(Claim.parser()).getProblem());
+      case RELEASED_OBJECTS -> new State(row.parse(ReleasedObject.parser()).getDueTimestamp(), "");
+      case UPLOAD_LEASES -> new State(row.parse(Lease.parser()).getExpiryTimestamp(), "");
+    };
+  }
+
+  /** Returns whether keys start with the driving partition, while the rows are in any partition. */
+  boolean isScattered() {
+    return this == NAMES || this == RELEASED_OBJECTS;
+  }
+}

@@ -1,0 +1,161 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.Scheduler;
+import io.listguard.common.Settings;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.protocol.wire.UploadLease;
+import io.listguard.protocol.wire.UploadLeaseRequest;
+import io.listguard.server.listing.ListingConfig;
+import io.listguard.server.listing.ListingService;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.testing.NamespaceFixture;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.TransactionService;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Namespace, listings and reconciler on a simulated cluster, over a lagging in-memory store. */
+final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Services> {
+  static final Duration LAG = Duration.ofSeconds(4);
+  static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+  static final long INCARNATION = 1;
+
+  record Services(NamespaceService namespace, ListingService listings, Reconciler reconciler)
+      implements NamespaceProvider {}
+
+  final TestBucket bucket;
+  final SimulatedCluster<Services> cluster;
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final ReconcilerConfig config;
+
+  ReconcilerFixture(
+      long seed,
+      int splitThreshold,
+      Map<String, String> settings,
+      Consumer<TestBucket> initializer) {
+    super(seed);
+    bucket = new TestBucket(world);
+    initializer.accept(bucket);
+    world.runFor(LAG);
+    config =
+        ReconcilerConfig.from(Settings.of("test", settings), INCARNATION, LAG, LONGEST_REQUEST);
+    cluster = new SimulatedCluster<>(world, splitThreshold, this::createServices);
+  }
+
+  private Services createServices(Scheduler scheduler, TransactionService transactions) {
+    ObjectStore store =
+        new RetryingObjectStore(bucket.connect(scheduler), scheduler, Duration.ofSeconds(5));
+    var listener = new ReconcilerListener(scheduler, transactions.getIndex(), config);
+    var namespace = new NamespaceService(scheduler, transactions.getIndex(), store, listener);
+    var reconciler = new Reconciler(listener, namespace, store, transactions::isLeader, metrics);
+    scheduler.execute(reconciler::start);
+    var listingConfig =
+        new ListingConfig(
+            INCARNATION, SimulatedCluster.HISTORY_RETENTION, 1 << 20, 1_000_000, 8 << 20);
+    return new Services(
+        namespace, new ListingService(scheduler, namespace, listingConfig), reconciler);
+  }
+
+  @Override
+  protected SimulatedCluster<Services> getCluster() {
+    return cluster;
+  }
+
+  @CanIgnoreReturnValue
+  OverlayResponse sendOverlay(OverlayRequest.Builder request) {
+    return awaitCall(node -> node.reconciler().handleRequest(request.build(), PRINCIPAL));
+  }
+
+  UploadLease requestLease(long leaseId) {
+    return sendOverlay(
+            OverlayRequest.newBuilder()
+                .setUploadLease(UploadLeaseRequest.newBuilder().setLeaseId(leaseId)))
+        .getUploadLease();
+  }
+
+  FileEntry.Builder stageObject(UploadLease lease, String content) {
+    String key = lease.getKeyPrefix() + HexFormat.of().toHexDigits(world.getRandom().nextLong());
+    return FileEntry.newBuilder()
+        .setObjectKey(key)
+        .setLength(content.length())
+        .setEtag(bucket.putObject(key, content));
+  }
+
+  void putFile(String path, String content) {
+    commitFile(
+        path, content.isEmpty() ? FileEntry.newBuilder() : stageObject(requestLease(0), content));
+  }
+
+  Backlog getBacklog(String path) {
+    return sendOverlay(OverlayRequest.newBuilder().setGetBacklog(path)).getBacklog();
+  }
+
+  Explanation explainPath(String path) {
+    return sendOverlay(OverlayRequest.newBuilder().setExplain(path)).getExplanation();
+  }
+
+  /** Returns the keys of a recursive listing of the root. A directory's key ends in a slash. */
+  List<String> listKeys() {
+    var request =
+        io.listguard.protocol.wire.ListRequest.newBuilder().setPath("/").setRecursive(true);
+    List<String> keys = new ArrayList<>();
+    do {
+      var page = awaitCall(node -> node.listings().list(request.build()));
+      decodeEntries(page).forEach(entry -> keys.add(entry.toKey()));
+      request.setContinuationToken(page.message().getContinuationToken());
+    } while (!request.getContinuationToken().isEmpty());
+    return keys;
+  }
+
+  /** Returns the latest content of the file's object, whatever the store shows. */
+  @Nullable String readFile(String path) {
+    String objectKey = lookUp(NamespacePath.parse(path)).getFile().getObjectKey();
+    return objectKey.isEmpty() ? "" : bucket.getContents().get(objectKey);
+  }
+
+  /** Waits until nothing under {@code path} is pending, and returns the remaining problems. */
+  List<String> awaitIdle(String path) {
+    for (int i = 0; i < 300; i++) {
+      Backlog backlog = getBacklog(path);
+      if (backlog.getPendingCount() == 0) {
+        return backlog.getProblemsList();
+      }
+      world.runFor(Duration.ofSeconds(2));
+    }
+    throw new AssertionError(
+        "Work is still pending: " + getBacklog(path) + bucket.getContents().keySet());
+  }
+
+  /** Asserts that the bucket converges to {@code expected} and the ownership object. */
+  void assertConvergesTo(Map<String, String> expected) {
+    assertThat(awaitIdle("/")).isEmpty();
+    Map<String, String> contents = new TreeMap<>(bucket.getContents());
+    assertThat(contents.remove(BucketOwnership.PREFIX + INCARNATION)).isEmpty();
+    assertThat(contents).isEqualTo(expected);
+    assertThat(cluster.countRows(Table.TOMBSTONE)).isZero();
+    assertThat(cluster.countRows(Table.OWNED_OBJECT)).isLessThanOrEqualTo(expected.size());
+  }
+
+  long getLagViolationCount() {
+    return (long) metrics.counter("listguard.store.lag.violations").count();
+  }
+}

@@ -1,0 +1,305 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.MutationBatch;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.UploadLease;
+import io.listguard.protocol.wire.UploadLeaseRequest;
+import io.listguard.s3api.S3Operation;
+import io.listguard.server.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReconcilerTest {
+  private static final Duration LAG = ReconcilerFixture.LAG;
+
+  private final ReconcilerFixture fixture =
+      new ReconcilerFixture(
+          1,
+          200,
+          Map.of(
+              "reconciler.max-single-copy-size",
+              "5MiB",
+              "reconciler.exclusive-paths",
+              "/exclusive"),
+          store -> {});
+  private final TestBucket bucket = fixture.bucket;
+
+  /** Writes objects directly, each with its key as its content, and waits until they show. */
+  private void addObjects(String... keys) {
+    for (String key : keys) {
+      bucket.putObject(key, key.endsWith("/") ? "" : key);
+    }
+    fixture.world.runFor(LAG.multipliedBy(2));
+  }
+
+  private void importPath(String path) {
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport(path));
+    assertThat(fixture.awaitIdle(path)).isEmpty();
+  }
+
+  private Explanation.IndexState getIndexState(String path) {
+    return fixture.explainPath(path).getIndexState();
+  }
+
+  private static void assertRefused(ErrorCode expectedCode, Runnable call) {
+    assertThatThrownBy(call::run)
+        .rootCause()
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void swappedDirectoriesConvergeAndKeepTheirMetadata() {
+    var metadata = new ObjectMetadata("text/csv", Map.of("origin", "legacy"));
+    bucket.putObject("a/f", "first", metadata);
+    addObjects("b/f");
+    fixture.renamePath("/a", "/c");
+    fixture.renamePath("/b", "/a");
+    fixture.renamePath("/c", "/b");
+    fixture.assertConvergesTo(Map.of("a/f", "b/f", "b/f", "first"));
+    ObjectMetadata copied = bucket.awaitRequest(store -> store.headObject("b/f")).metadata();
+    assertThat(copied.contentType()).isEqualTo("text/csv");
+    assertThat(copied.userMetadata()).containsEntry("origin", "legacy");
+  }
+
+  @Test
+  void fileRenamedOutOfADeletedDirectorySurvives() {
+    addObjects("old/kept", "old/sub/dropped");
+    fixture.renamePath("/old/kept", "/_temporary");
+    fixture.deletePath("/old");
+    fixture.assertConvergesTo(Map.of("_temporary", "old/kept"));
+  }
+
+  @Test
+  void markersFollowTheirDirectories() {
+    addObjects("moved/", "legacy_$folder$", "kept/", "kept/f", "emptied/f");
+    fixture.renamePath("/moved", "/destination");
+    fixture.deletePath("/legacy");
+    fixture.deletePath("/emptied/f");
+    importPath("/kept");
+    fixture.assertConvergesTo(
+        Map.of("destination/", "", "emptied/", "", "kept/", "", "kept/f", "kept/f"));
+    fixture.putFile("/emptied/g", "g");
+    fixture.deletePath("/kept");
+    fixture.assertConvergesTo(Map.of("destination/", "", "emptied/g", "g"));
+  }
+
+  @Test
+  void successFileIsCopiedLast() {
+    fixture.createDirectory("/out");
+    fixture.createDirectory("/out/day=1");
+    addObjects("out/day=1/part");
+    fixture.putFile("/out/day=1/part", "rows");
+    fixture.putFile("/out/_SUCCESS", "");
+    fixture.world.runFor(LAG.multipliedBy(20));
+    assertThat(bucket.getContents())
+        .doesNotContainKey("out/_SUCCESS")
+        .containsEntry("out/day=1/part", "out/day=1/part");
+    assertThat(fixture.getBacklog("/out").getProblemsList())
+        .containsExactly(Problems.describeForeignObject("out/day=1/part"));
+    bucket.deleteObject("out/day=1/part");
+    fixture.assertConvergesTo(Map.of("out/_SUCCESS", "", "out/day=1/part", "rows"));
+  }
+
+  @Test
+  void committedFileIsCopiedOnce() {
+    fixture.createDirectory("/_temporary-job");
+    fixture.putFile("/_temporary-job/part", "rows");
+    fixture.world.runFor(LAG.multipliedBy(5));
+    fixture.renamePath("/_temporary-job", "/out");
+    fixture.assertConvergesTo(Map.of("out/part", "rows"));
+    assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(1);
+  }
+
+  @Test
+  void largeFileIsCopiedInParts() {
+    String content = "0123456789a".repeat(1 << 20);
+    fixture.putFile("/large", content);
+    String publicEtag = fixture.lookUp(NamespacePath.parse("/large")).getFile().getEtag();
+    fixture.assertConvergesTo(Map.of("large", content));
+    assertThat(bucket.getRequestCount(S3Operation.COPY_PART)).isEqualTo(3);
+    assertThat(fixture.lookUp(NamespacePath.parse("/large")).getFile().getEtag())
+        .isEqualTo(publicEtag);
+    fixture.deletePath("/large");
+    fixture.assertConvergesTo(Map.of());
+  }
+
+  @Test
+  void foreignObjectsAreHiddenReportedAndKept() {
+    addObjects("file", "directory/old");
+    fixture.deletePath("/file");
+    bucket.putObject("file", "foreign");
+    fixture.deletePath("/directory");
+    fixture.world.runFor(LAG);
+    bucket.putObject("directory/new", "foreign");
+    fixture.world.runFor(LAG.multipliedBy(20));
+    assertThat(fixture.getBacklog("/").getProblemsList())
+        .containsExactlyInAnyOrder(
+            Problems.describeForeignObject("file"), Problems.describeForeignObject("directory/"));
+    assertThat(fixture.listKeys()).isEmpty();
+    assertThat(bucket.getContents())
+        .containsKeys("file", "directory/new")
+        .doesNotContainKey("directory/old");
+  }
+
+  @Test
+  void fileWithATooLongKeyStaysReadable() {
+    String name = "n".repeat(600);
+    addObjects("short/" + name);
+    fixture.renamePath("/short", "/" + name);
+    assertThat(fixture.awaitIdle("/")).containsExactly(Problems.describeLongKey(name + "/" + name));
+    assertThat(fixture.readFile("/" + name + "/" + name)).isEqualTo("short/" + name);
+    fixture.renamePath("/" + name, "/fixed");
+    fixture.assertConvergesTo(Map.of("fixed/" + name, "short/" + name));
+  }
+
+  @Test
+  void abandonedUploadsAreCollectedOnlyAfterRevocation() {
+    UploadLease lease = fixture.requestLease(0);
+    FileEntry.Builder abandoned = fixture.stageObject(lease, "abandoned");
+    FileEntry.Builder slow = fixture.stageObject(lease, "slow");
+    bucket.awaitRequest(
+        store -> store.createUpload(abandoned.getObjectKey(), ObjectMetadata.EMPTY, null));
+    for (int i = 0; i < 10; i++) {
+      fixture.world.runFor(Duration.ofMillis(lease.getDurationMillis() / 2));
+      assertThat(fixture.requestLease(lease.getLeaseId())).isEqualTo(lease);
+    }
+    fixture.commitFile("/_temporary", slow);
+    fixture.assertConvergesTo(Map.of("_temporary", "slow"));
+    assertThat(bucket.awaitRequest(store -> store.listUploads("", null)).uploads()).isEmpty();
+    assertRefused(ErrorCode.LEASE_EXPIRED, () -> fixture.commitFile("/late", abandoned));
+    assertRefused(ErrorCode.LEASE_EXPIRED, () -> fixture.requestLease(lease.getLeaseId()));
+  }
+
+  @Test
+  void clientCannotCommitAnotherObject() {
+    FileEntry.Builder staged = fixture.stageObject(fixture.requestLease(0), "once");
+    fixture.commitFile("/f", staged);
+    assertRefused(ErrorCode.PERMISSION_DENIED, () -> fixture.commitFile("/f", staged));
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        () -> fixture.commitFile("/g", FileEntry.newBuilder().setLength(1).setObjectKey("f")));
+    var request =
+        OverlayRequest.newBuilder().setUploadLease(UploadLeaseRequest.getDefaultInstance()).build();
+    UploadLease foreignLease =
+        fixture
+            .awaitCall(node -> node.reconciler().handleRequest(request, "other"))
+            .getUploadLease();
+    assertRefused(
+        ErrorCode.PERMISSION_DENIED,
+        () -> fixture.commitFile("/g", fixture.stageObject(foreignLease, "secret")));
+    fixture.assertConvergesTo(Map.of("f", "once"));
+  }
+
+  @Test
+  void secondClusterChangesNothing() {
+    String otherOwner = BucketOwnership.PREFIX + "2";
+    var second = new ReconcilerFixture(1, 200, Map.of(), store -> store.putObject(otherOwner, ""));
+    second.world.runFor(LAG.multipliedBy(5));
+    assertRefused(ErrorCode.PRECONDITION_FAILED, () -> second.requestLease(0));
+    assertThat(second.bucket.getContents()).containsOnlyKeys(otherOwner);
+    second.bucket.deleteObject(otherOwner);
+    second.world.runFor(LAG.multipliedBy(5));
+    second.putFile("/f", "f");
+    second.assertConvergesTo(Map.of("f", "f"));
+  }
+
+  @Test
+  void lagViolationRaisesAnAlarm() {
+    String[] keys = createKeys("d/", 20);
+    addObjects(keys);
+    bucket.setBoundViolated(true);
+    fixture.deletePath("/d");
+    fixture.world.runFor(LAG.multipliedBy(10));
+    assertThat(fixture.getLagViolationCount()).isPositive();
+    var status = NodeStatus.newBuilder();
+    for (int nodeId = 0; nodeId < SimulatedCluster.NODE_COUNT; nodeId++) {
+      fixture.cluster.getNode(nodeId).services().reconciler().fillStatus(status);
+    }
+    assertThat(status.getWarningsList()).anyMatch(warning -> warning.startsWith("Lag violation"));
+  }
+
+  @Test
+  void massDeleteTakesUnderOneRequestPerHundredTombstones() {
+    String[] keys = createKeys("d/part-", 3000);
+    addObjects(keys);
+    importPath("/d");
+    long initialCount = countVerifyingRequests();
+    DirectoryHandle parent =
+        fixture.awaitCall(node -> node.namespace().resolve(NamespacePath.parse("/d")));
+    var batch = MutationBatch.newBuilder();
+    for (String key : keys) {
+      batch.addDeletesBuilder().getTargetBuilder().setPath("/" + key).setParent(parent);
+    }
+    fixture.applyMutation(MutationRequest.newBuilder().setBatch(batch));
+    fixture.assertConvergesTo(Map.of("d/", ""));
+    assertThat(countVerifyingRequests() - initialCount).isLessThanOrEqualTo(keys.length / 100);
+  }
+
+  private long countVerifyingRequests() {
+    return bucket.getRequestCount(S3Operation.LIST) + bucket.getRequestCount(S3Operation.HEAD);
+  }
+
+  private static String[] createKeys(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + i).toArray(String[]::new);
+  }
+
+  @Test
+  void importPrefersADirectoryToAFileOnAnEarlierPage() {
+    addObjects(createKeys("d/x-", 1100));
+    addObjects("d/x", "d/x/child");
+    importPath("/d");
+    assertThat(getIndexState("/d/x")).isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+    fixture.deletePath("/d/x");
+    assertThat(fixture.awaitIdle("/d")).containsExactly(Problems.describeForeignObject("d/x"));
+    assertThat(bucket.getContents()).containsKey("d/x").doesNotContainKey("d/x/child");
+  }
+
+  @Test
+  void repeatedImportPicksUpDirectChanges() {
+    addObjects("d/removed", "d/replaced", "d/renamed");
+    importPath("/d");
+    bucket.deleteObject("d/removed");
+    String etag = bucket.putObject("d/replaced", "new content");
+    addObjects("d/added", "d/sub/added");
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/removed", "d/renamed", "d/replaced");
+    fixture.renamePath("/d/renamed", "/_temporary");
+    importPath("/d");
+    assertThat(fixture.listKeys())
+        .containsExactly("_temporary", "d/", "d/added", "d/replaced", "d/sub/", "d/sub/added");
+    assertThat(fixture.lookUp(NamespacePath.parse("/d/replaced")).getFile().getEtag())
+        .isEqualTo(etag);
+    fixture.deletePath("/d");
+    fixture.assertConvergesTo(Map.of("_temporary", "d/renamed"));
+  }
+
+  @Test
+  void onlyExclusiveDirectoriesAreImportedByListing() {
+    addObjects("exclusive/d/f", "exclusive/d/sub/f", "shared/f");
+    for (int i = 0; i < 4; i++) {
+      fixture.cluster.getNode(0).services().reconciler().recordListing("/exclusive/d");
+      fixture.cluster.getNode(0).services().reconciler().recordListing("/shared");
+    }
+    fixture.world.runFor(LAG.multipliedBy(5));
+    assertThat(getIndexState("/exclusive/d"))
+        .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+    assertThat(getIndexState("/exclusive/d/sub"))
+        .isEqualTo(Explanation.IndexState.MERGED_DIRECTORY);
+    assertThat(getIndexState("/shared")).isEqualTo(Explanation.IndexState.UNINDEXED);
+  }
+}

@@ -1,0 +1,27 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class StagingKeysTest {
+  @Property(seed = "1", tries = 200)
+  void keyYieldsItsLeaseOnlyInItsOwnCluster(
+      @ForAll long incarnation, @ForAll long number, @ForAll long suffix) {
+    long leaseId = number >>> 4;
+    var keys = new StagingKeys(incarnation);
+    String key = keys.getLeasePrefix(leaseId) + HexFormat.of().toHexDigits(suffix);
+    assertThat(keys.parseLeaseId(key)).hasValue(leaseId);
+    assertThat(new StagingKeys(incarnation + 1).parseLeaseId(key)).isEmpty();
+    assertThat(keys.parseLeaseId(key + "0")).isEmpty();
+    assertThat(keys.parseLeaseId(key.substring(1))).isEmpty();
+  }
+
+  @Property(seed = "1", tries = 200)
+  void otherTextIsRejected(@ForAll String text) {
+    assertThat(new StagingKeys(1).parseLeaseId(StagingKeys.PREFIX + text + "-1-0123456789abcdef"))
+        .isEmpty();
+  }
+}
