@@ -6,6 +6,7 @@ import com.google.protobuf.TextFormat;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
 import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -27,10 +28,12 @@ import io.listguard.verification.history.Violation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** An operator's view of a cluster: its status, its backlog and direct access to its bucket. */
 public final class ClusterInspector implements AutoCloseable {
@@ -39,6 +42,7 @@ public final class ClusterInspector implements AutoCloseable {
   private static final int MIN_REPLICA_COUNT = 3;
 
   private final SystemScheduler scheduler = new SystemScheduler("inspector", 1);
+  private final Set<String> directlyWrittenKeys = ConcurrentHashMap.newKeySet();
   private final ListGuardClient client;
   private final ObjectStore store;
 
@@ -61,6 +65,7 @@ public final class ClusterInspector implements AutoCloseable {
 
   /** Writes the natural key of {@code path}, bypassing ListGuard. */
   public void putObject(String path, byte[] bytes) {
+    directlyWrittenKeys.add(path.substring(1));
     store.putObject(path.substring(1), ByteBuffer.wrap(bytes), ObjectMetadata.EMPTY, null).join();
   }
 
@@ -97,9 +102,7 @@ public final class ClusterInspector implements AutoCloseable {
       Backlog backlog =
           sendOverlay(OverlayRequest.newBuilder().setGetBacklog(directory)).getBacklog();
       if (backlog.getConverged()) {
-        String prefix = NamespacePath.parse(directory).toPrefix();
-        return BucketChecker.checkObjects(
-            prefix, client.list(directory, ListOptions.RECURSIVE.withEtags()), listObjects(prefix));
+        return checkBucket(directory);
       }
       if (System.nanoTime() > deadlineNanos) {
         return Optional.of(
@@ -109,6 +112,18 @@ public final class ClusterInspector implements AutoCloseable {
       }
       sleepUninterruptibly(POLL_INTERVAL);
     }
+  }
+
+  /** ListGuard may leave the marker that another producer wrote for a non-empty directory. */
+  private Optional<Violation> checkBucket(String directory) throws ListGuardException {
+    String prefix = NamespacePath.parse(directory).toPrefix();
+    Listing entries = client.list(directory, ListOptions.RECURSIVE.withEtags());
+    Set<String> allowedMarkers = new HashSet<>();
+    entries.forEach(entry -> allowedMarkers.add(prefix + BucketChecker.getParentKey(entry)));
+    allowedMarkers.retainAll(directlyWrittenKeys);
+    List<ObjectSummary> objects = listObjects(prefix);
+    objects.removeIf(object -> allowedMarkers.contains(object.key()));
+    return BucketChecker.checkObjects(prefix, entries, objects);
   }
 
   /** Checks that every Raft group has all of its replicas, with equal rows at one log index. */

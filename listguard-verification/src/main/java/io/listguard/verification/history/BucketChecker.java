@@ -30,7 +30,7 @@ public final class BucketChecker {
       String prefix, Iterable<ListingEntry> entries, List<ObjectSummary> objects) {
     Map<String, String> expected = new TreeMap<>(Map.of(prefix, MARKER_ETAG));
     for (ListingEntry entry : entries) {
-      expected.remove(prefix + entry.name().substring(0, entry.name().lastIndexOf('/') + 1));
+      expected.remove(prefix + getParentKey(entry));
       expected.put(prefix + entry.toKey(), entry.isDirectory() ? MARKER_ETAG : entry.etag());
     }
     Map<String, String> actual = new TreeMap<>();
@@ -54,6 +54,11 @@ public final class BucketChecker {
                     summarizeKeys(difference.entriesOnlyOnLeft()),
                     summarizeKeys(difference.entriesOnlyOnRight()),
                     summarizeKeys(difference.entriesDiffering()))));
+  }
+
+  /** Returns the key of the parent of {@code entry}, relative to the listed directory. */
+  public static String getParentKey(ListingEntry entry) {
+    return entry.name().substring(0, entry.name().lastIndexOf('/') + 1);
   }
 
   private static String summarizeKeys(Map<String, ?> objects) {
