@@ -6,9 +6,6 @@
 counts as ours only if its command line ends with its settings file. `ProcessHandle.info()` reads just 4 KiB of it,
 which a test's class path exceeds, so the class path travels in `CLASSPATH`.
 
-Every killed node left RocksDB's native library in `/tmp`. The launcher now has it extracted into the process's
-directory, where the next start replaces it.
-
 ## Start-up time
 
 CPU time of `listguard ls`, two runs each on a heavily loaded machine:

@@ -133,8 +133,7 @@ public final class ClusterProcess {
     // As an argument, the class path would pass the 4 KiB that ProcessHandle.info() reads.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
-    // By default, every killed process leaves a copy of the native library in /tmp.
-    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", directory.toString());
+
     builder.environment().putAll(extraEnvironment);
     Process started =
         builder
