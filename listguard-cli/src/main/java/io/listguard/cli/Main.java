@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
       DiskUsageCommand.class,
       ImportCommand.class,
       AwaitConvergedCommand.class,
+      FsckCommand.class,
       ExplainCommand.class,
       StatusCommand.class,
       NodeCommand.class,

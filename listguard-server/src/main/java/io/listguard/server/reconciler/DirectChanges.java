@@ -86,16 +86,21 @@ record DirectChanges(ReconcilerContext context) {
       PendingSlot suspect,
       @Nullable ObjectSummary object) {
     suspect.row().delete(transaction);
-    if (matchesEntry(object, view.getSlot(suspect.name()))) {
-      return;
+    if (!matchesEntry(object, view.getSlot(suspect.name()))) {
+      view.requireUnchanged(transaction, suspect.name());
+      applyChange(transaction, view, suspect.name(), object);
     }
-    SlotKey slot = view.getSlotKey(suspect.name());
-    view.requireUnchanged(transaction, suspect.name());
+  }
+
+  /** Makes the file {@code name} follow its natural key, which has {@code object} or nothing. */
+  void applyChange(
+      Transaction transaction, DirectoryView view, String name, @Nullable ObjectSummary object) {
+    SlotKey slot = view.getSlotKey(name);
     if (object != null) {
       transaction.putEntry(slot, StoreView.toFile(object, ObjectMetadata.EMPTY));
     } else {
       transaction.putTombstone(slot);
-      context.schema().locateOwned(view.prefix() + suspect.name()).delete(transaction);
+      context.schema().locateOwned(view.prefix() + name).delete(transaction);
       context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
     }
   }

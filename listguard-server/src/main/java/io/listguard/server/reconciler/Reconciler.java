@@ -212,6 +212,7 @@ public final class Reconciler implements AutoCloseable {
               .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
               .thenCompose(unused -> readBacklog(request.getStartImport()))
               .thenApply(response::setBacklog);
+      case CHECK -> PageCheck.checkPage(context, request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");
     };

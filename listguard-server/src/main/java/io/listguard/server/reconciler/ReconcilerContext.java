@@ -83,7 +83,7 @@ record ReconcilerContext(
                                 : readSlots(found.get(), names, timestamp)));
   }
 
-  private CompletableFuture<Optional<DirectoryView>> readSlots(
+  CompletableFuture<Optional<DirectoryView>> readSlots(
       IndexedDirectory directory, Collection<String> names, long timestamp) {
     List<String> slotNames =
         names.stream().filter(name -> !name.equals(Schema.MARKER_NAME)).toList();

@@ -28,8 +28,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -94,7 +96,24 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
         .thenApply(RowFinder::mergeMaps);
   }
 
-  static <T> Map<T, StoredRow> mergeMaps(List<Map<T, StoredRow>> maps) {
+  /** Finds the ownership row of each item's object: in its likely partition, or else in any. */
+  <T> CompletableFuture<Map<T, StoredRow>> findOwnershipRows(
+      List<T> items, Function<T, String> objectKeyGetter, ToIntFunction<T> likelyPartition) {
+    BiFunction<T, Integer, RowAddress> locate =
+        (item, partition) ->
+            new RowAddress(partition, Schema.getOwnedKey(objectKeyGetter.apply(item)));
+    return findRows(items, item -> locate.apply(item, likelyPartition.applyAsInt(item)))
+        .thenCompose(
+            found -> {
+              List<T> remaining = items.stream().filter(item -> !found.containsKey(item)).toList();
+              return Futures.mapAll(
+                      schema.getPartitions(),
+                      partition -> findRows(remaining, item -> locate.apply(item, partition)))
+                  .thenApply(elsewhere -> mergeMaps(List.of(found, mergeMaps(elsewhere))));
+            });
+  }
+
+  private static <T> Map<T, StoredRow> mergeMaps(List<Map<T, StoredRow>> maps) {
     Map<T, StoredRow> merged = new LinkedHashMap<>();
     maps.forEach(merged::putAll);
     return merged;

@@ -46,7 +46,12 @@ record StagingCollector(
                   rows.stream()
                       .filter(row -> !failures.containsKey(Schema.getObjectKey(row)))
                       .toList();
-              return findOwnershipRows(deleted)
+              // The row is in the partition of the release, unless the file was renamed or split
+              // off.
+              return context
+                  .rows()
+                  .findOwnershipRows(
+                      deleted, Schema::getObjectKey, row -> row.address().partition())
                   .thenCompose(
                       owners -> {
                         var changes = new ChangeBatch(context.index());
@@ -66,28 +71,6 @@ record StagingCollector(
                         return changes.commit();
                       });
             });
-  }
-
-  /** The row is in the partition of the release, unless the file was renamed or split off. */
-  private CompletableFuture<Map<StoredRow, StoredRow>> findOwnershipRows(List<StoredRow> released) {
-    return context
-        .rows()
-        .findRows(released, row -> locateOwned(row, row.address().partition()))
-        .thenCompose(
-            local -> {
-              List<StoredRow> remaining =
-                  released.stream().filter(row -> !local.containsKey(row)).toList();
-              return Futures.mapAll(
-                      context.schema().getPartitions(),
-                      partition ->
-                          context.rows().findRows(remaining, row -> locateOwned(row, partition)))
-                  .thenApply(
-                      remote -> RowFinder.mergeMaps(List.of(local, RowFinder.mergeMaps(remote))));
-            });
-  }
-
-  private static RowAddress locateOwned(StoredRow released, int partition) {
-    return new RowAddress(partition, Schema.getOwnedKey(Schema.getObjectKey(released)));
   }
 
   /** Deletes the objects and aborts the multipart uploads whose commit never arrived. */

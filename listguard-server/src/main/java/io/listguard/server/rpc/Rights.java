@@ -88,6 +88,7 @@ public final class Rights {
               switch (request.getOverlay().getBodyCase()) {
                 case GET_BACKLOG -> request.getOverlay().getGetBacklog();
                 case EXPLAIN -> request.getOverlay().getExplain();
+                case CHECK -> request.getOverlay().getCheck().getPath();
                 case START_IMPORT -> request.getOverlay().getStartImport();
                 default -> "/";
               });

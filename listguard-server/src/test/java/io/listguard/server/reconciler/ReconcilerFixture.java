@@ -24,6 +24,8 @@ import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.TransactionService;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -153,6 +155,15 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
     assertThat(contents).isEqualTo(expected);
     assertThat(cluster.countRows(Table.TOMBSTONE)).isZero();
     assertThat(cluster.countRows(Table.OWNED_OBJECT)).isLessThanOrEqualTo(expected.size());
+  }
+
+  Fsck.Report runFsck(boolean repair) {
+    try {
+      return new Fsck(request -> sendOverlay(request.toBuilder()), world::runFor, progress -> {})
+          .checkSubtree("/", repair);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   long getLagViolationCount() {

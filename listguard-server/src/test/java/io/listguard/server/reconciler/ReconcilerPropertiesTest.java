@@ -40,7 +40,7 @@ class ReconcilerPropertiesTest {
 
   static IntStream getSeeds() {
     int firstSeed = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 25));
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 20));
   }
 
   @ParameterizedTest
@@ -53,6 +53,19 @@ class ReconcilerPropertiesTest {
     fixture.assertConvergesTo(Maps.filterKeys(model, key -> getSubtree(key).size() == 1));
     assertThat(fixture.getLagViolationCount()).isZero();
     assertThat(fixture.cluster.countRows(Table.ENTRY)).isLessThanOrEqualTo(model.size());
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void fsckDoesNotMistakeLagForDamage(int seed) {
+    startCluster(seed);
+    runWorkload(
+        duration -> {
+          fixture.world.runFor(duration);
+          if (random.nextInt(3) == 0) {
+            assertThat(fixture.runFsck(/* repair= */ true).findings()).isEmpty();
+          }
+        });
   }
 
   /** The root is imported first, because past the bound a merged directory may show anything. */

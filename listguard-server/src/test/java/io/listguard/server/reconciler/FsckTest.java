@@ -1,0 +1,97 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class FsckTest {
+  private final ReconcilerFixture fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
+
+  private List<String> runFsck(boolean repair) {
+    return fixture.runFsck(repair).findings().entrySet().stream()
+        .map(
+            finding ->
+                finding.getKey().getKind()
+                    + " "
+                    + finding.getKey().getPath()
+                    + (finding.getValue() ? " repaired" : ""))
+        .toList();
+  }
+
+  private void deleteRow(Function<Transaction, RowAddress> locator) {
+    fixture.awaitCall(
+        node -> {
+          Transaction transaction = node.namespace().getIndex().beginTransaction();
+          locator.apply(transaction).delete(transaction);
+          return transaction.commit();
+        });
+  }
+
+  @Test
+  void damagedRowsAreRepaired() {
+    fixture.createDirectory("/d");
+    fixture.putFile("/d/f", "f");
+    fixture.putFile("/unowned", "u");
+    fixture.assertConvergesTo(Map.of("d/f", "f", "unowned", "u"));
+    long directoryId = fixture.lookUp(NamespacePath.parse("/d")).getDirectory().getDirectoryId();
+    deleteRow(transaction -> Schema.locateById(Table.PARENT_LINK, directoryId));
+    deleteRow(transaction -> new Schema(SimulatedCluster.PARTITION_COUNT).locateOwned("unowned"));
+    fixture.putFile("/stalled", "");
+    deleteRow(
+        transaction ->
+            Schema.locateSlotTask(transaction, new SlotKey(DirectoryIds.ROOT, "stalled")));
+
+    assertThat(runFsck(false))
+        .containsExactlyInAnyOrder(
+            "BROKEN_PARENT_LINK /d", "UNOWNED_OBJECT /unowned", "STALLED_COPY /stalled");
+    assertThat(runFsck(true)).hasSize(3).allMatch(line -> line.endsWith("repaired"));
+    fixture.assertConvergesTo(Map.of("d/f", "f", "unowned", "u", "stalled", ""));
+    assertThat(runFsck(false)).isEmpty();
+  }
+
+  @Test
+  void directChangesAreReportedAndNoObjectIsDeleted() {
+    fixture.createDirectory("/d");
+    fixture.createDirectory("/d/x");
+    fixture.putFile("/d/missing", "m");
+    fixture.putFile("/d/replaced", "r");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.bucket.deleteObject("d/missing");
+    for (String key : List.of("d/replaced", "d/unindexed", "d/x")) {
+      fixture.bucket.putObject(key, "direct");
+    }
+    fixture.world.runFor(ReconcilerFixture.LAG);
+
+    assertThat(runFsck(true))
+        .containsExactlyInAnyOrder(
+            "MISSING_OBJECT /d/missing repaired",
+            "REPLACED_OBJECT /d/replaced repaired",
+            "UNINDEXED_OBJECT /d/unindexed",
+            "SHADOWED_OBJECT /d/x");
+    fixture.assertConvergesTo(
+        Map.of("d/replaced", "direct", "d/unindexed", "direct", "d/x", "direct", "d/x/", ""));
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/replaced", "d/x/");
+  }
+
+  @Test
+  void lostStagingObjectAndLongKeyAreOnlyReported() {
+    String name = "/" + "n".repeat(600);
+    fixture.createDirectory("/d");
+    fixture.putFile("/d" + name, "f");
+    fixture.renamePath("/d", name);
+    fixture.bucket.deleteObject(fixture.explainPath(name + name).getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+
+    assertThat(runFsck(true))
+        .containsExactlyInAnyOrder("KEY_TOO_LONG " + name + name, "MISSING_OBJECT " + name + name);
+  }
+}
