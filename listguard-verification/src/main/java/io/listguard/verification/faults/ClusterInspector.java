@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 
 /** An operator's view of a cluster: its status, its backlog and direct access to its bucket. */
 public final class ClusterInspector implements AutoCloseable {
@@ -65,8 +66,12 @@ public final class ClusterInspector implements AutoCloseable {
 
   /** Writes the natural key of {@code path}, bypassing ListGuard. */
   public void putObject(String path, byte[] bytes) {
+    putObjectAsync(path, bytes).join();
+  }
+
+  public CompletableFuture<String> putObjectAsync(String path, byte[] bytes) {
     directlyWrittenKeys.add(path.substring(1));
-    store.putObject(path.substring(1), ByteBuffer.wrap(bytes), ObjectMetadata.EMPTY, null).join();
+    return store.putObject(path.substring(1), ByteBuffer.wrap(bytes), ObjectMetadata.EMPTY, null);
   }
 
   public List<ObjectSummary> listObjects(String prefix) {
@@ -86,6 +91,10 @@ public final class ClusterInspector implements AutoCloseable {
     return client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
   }
 
+  public Backlog getBacklog(String path) throws ListGuardException {
+    return sendOverlay(OverlayRequest.newBuilder().setGetBacklog(path)).getBacklog();
+  }
+
   public Explanation explainPath(String path) throws ListGuardException {
     return sendOverlay(OverlayRequest.newBuilder().setExplain(path)).getExplanation();
   }
@@ -99,8 +108,7 @@ public final class ClusterInspector implements AutoCloseable {
       throws ListGuardException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      Backlog backlog =
-          sendOverlay(OverlayRequest.newBuilder().setGetBacklog(directory)).getBacklog();
+      Backlog backlog = getBacklog(directory);
       if (backlog.getConverged()) {
         return checkBucket(directory);
       }

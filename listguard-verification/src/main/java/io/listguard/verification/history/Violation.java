@@ -8,6 +8,7 @@ public record Violation(Kind kind, String message) {
     PRUNED_WITHOUT_VERIFICATION,
     BUCKET_NOT_CONVERGED,
     REPLICAS_DIFFER,
+    PARTITION_OVERLOADED,
     /** A call outlived its timeout, or a cluster without faults did not serve requests. */
     NO_PROGRESS,
     /** The run proves nothing: it had too little load, or the checker reached its step limit. */

@@ -1,0 +1,85 @@
+package io.listguard.verification.scale;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.client.CreateOptions;
+import io.listguard.client.FileInfo;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.NotAppliedException;
+import io.listguard.common.Futures;
+import io.listguard.protocol.wire.ErrorCode;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Clients that take calls in turn. Each has its own connection and listing cache. */
+final class ClientPool implements Closeable {
+  /** Outlasts a failover on a slow machine. */
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(50);
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final Set<ErrorCode> RETRYABLE_CODES =
+      Set.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.STORE_UNAVAILABLE);
+
+  private final List<ListGuardClient> clients;
+  private final Executor executor;
+  private final Runnable onRefusal;
+  private final AtomicInteger callCount = new AtomicInteger();
+
+  /** Results complete on {@code executor}, so that checks do not delay the network threads. */
+  ClientPool(List<ListGuardClient> clients, Executor executor, Runnable onRefusal) {
+    this.clients = clients;
+    this.executor = executor;
+    this.onRefusal = onRefusal;
+  }
+
+  int getClientCount() {
+    return clients.size();
+  }
+
+  /** Runs {@code operation} on the next client, and repeats it after a retryable refusal. */
+  <T> CompletableFuture<T> call(Function<ListGuardClient, CompletableFuture<T>> operation) {
+    return startAttempt(operation, 1).thenApplyAsync(result -> result, executor);
+  }
+
+  /** As {@link #call}, with an empty result for {@code NOT_FOUND}. */
+  <T> CompletableFuture<Optional<T>> find(
+      Function<ListGuardClient, CompletableFuture<T>> operation) {
+    return Futures.recover(
+        call(operation).thenApply(Optional::of),
+        NotAppliedException.class,
+        failure ->
+            failure.getCode() == ErrorCode.NOT_FOUND
+                ? completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  CompletableFuture<FileInfo> createFile(String path, byte[] content) {
+    return call(client -> client.putAsync(path, content, CreateOptions.EXCLUSIVE));
+  }
+
+  private <T> CompletableFuture<T> startAttempt(
+      Function<ListGuardClient, CompletableFuture<T>> operation, int attemptNumber) {
+    return Futures.recover(
+        operation.apply(clients.get(Math.floorMod(callCount.getAndIncrement(), clients.size()))),
+        NotAppliedException.class,
+        failure -> {
+          if (attemptNumber == MAX_ATTEMPT_COUNT || !RETRYABLE_CODES.contains(failure.getCode())) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          onRefusal.run();
+          return startAttempt(operation, attemptNumber + 1);
+        });
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(ListGuardClient::close);
+  }
+}

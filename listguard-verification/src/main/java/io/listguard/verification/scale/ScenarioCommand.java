@@ -1,0 +1,134 @@
+package io.listguard.verification.scale;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.listguard.common.Futures;
+import io.listguard.launcher.ClusterBuilder;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.ProcessRole;
+import io.listguard.verification.history.Violation;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs one scenario on a cluster of its own, and reports its figures. */
+@Command(showDefaultValues = true, sortOptions = false)
+abstract class ScenarioCommand implements Callable<Integer> {
+  @Spec private CommandSpec command = CommandSpec.create();
+
+  @Option(names = "--full", description = "Use the full sizes and 90 s of lag as defaults.")
+  private boolean full;
+
+  @Option(names = "--max-lag", description = "The store's lag and the lag bound (1s, full: 90s).")
+  private @Nullable Duration maxLag;
+
+  @Option(names = "--timeout", description = "The longest wait for the reconciler (3m, full: 30m).")
+  private @Nullable Duration waitTimeout;
+
+  @Option(names = "--directory", description = "Keeps the cluster and its logs.")
+  private @Nullable Path directory;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a cluster setting.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--index-jvm-option", description = "Adds a JVM option to the index nodes.")
+  private List<String> indexJvmOptions = new ArrayList<>();
+
+  /** Returns the cluster settings that the scenario needs. {@code --set} overrides them. */
+  Map<String, String> getClusterSettings() {
+    return Map.of();
+  }
+
+  abstract void runScenario(ScenarioContext context) throws IOException, InterruptedException;
+
+  /** Returns {@code optionValue} if it was given, and otherwise the default for the size. */
+  final <T> T selectValue(@Nullable T optionValue, T smallDefault, T fullDefault) {
+    return optionValue != null ? optionValue : full ? fullDefault : smallDefault;
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    checkCounts();
+    Path outputDirectory =
+        directory == null ? Files.createTempDirectory("listguard-verify-") : directory;
+    if (LocalCluster.exists(outputDirectory)) {
+      throw new FileAlreadyExistsException(
+          outputDirectory.toString(), null, "already holds a cluster");
+    }
+    Duration lag = selectValue(maxLag, Duration.ofSeconds(1), Duration.ofSeconds(90));
+    Duration timeout = selectValue(waitTimeout, Duration.ofMinutes(3), Duration.ofMinutes(30));
+    ClusterBuilder builder =
+        LocalCluster.builder(outputDirectory)
+            .setGatewayCount(0)
+            .setMaxLag(lag)
+            .addJvmOptions(ProcessRole.INDEX, indexJvmOptions.toArray(String[]::new));
+    getClusterSettings().forEach(builder::set);
+    settings.forEach(builder::set);
+
+    PrintWriter output = command.commandLine().getOut();
+    Optional<Violation> violation;
+    try (LocalCluster cluster = builder.start();
+        var context = new ScenarioContext(cluster, lag, timeout, command.commandLine().getErr())) {
+      context.logProgress("started a cluster in " + outputDirectory);
+      violation = findViolation(context);
+      violation.ifPresent(found -> context.logProgress("VIOLATION " + found));
+      context
+          .getFigures()
+          .forEach(
+              (name, value) ->
+                  output.println(
+                      name
+                          + " "
+                          + (value instanceof Double
+                              ? String.format(Locale.ROOT, "%.3f", value.doubleValue())
+                              : value)));
+    }
+    output.println("violation_count " + violation.stream().count());
+    if (violation.isEmpty() && directory == null) {
+      MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return violation.isEmpty() ? 0 : 1;
+  }
+
+  private void checkCounts() {
+    for (var option : command.options()) {
+      if (option.<Object>getValue() instanceof Integer count
+          && (count < 1 || count > DirectoryModel.MAX_FILE_COUNT)) {
+        throw new ParameterException(
+            command.commandLine(),
+            "%s must be from 1 to %d, not %d"
+                .formatted(option.longestName(), DirectoryModel.MAX_FILE_COUNT, count));
+      }
+    }
+  }
+
+  private Optional<Violation> findViolation(ScenarioContext context) throws InterruptedException {
+    try {
+      runScenario(context);
+      return Optional.empty();
+    } catch (IOException | CompletionException | ViolationException e) {
+      Throwable cause = Futures.unwrap(e);
+      return Optional.of(
+          cause instanceof ViolationException failedCheck
+              ? failedCheck.toViolation()
+              : new Violation(Violation.Kind.NO_PROGRESS, cause.toString()));
+    }
+  }
+}

@@ -1,0 +1,310 @@
+package io.listguard.verification.scale;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.io.Closer;
+import com.google.common.math.Quantiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.client.ClientBuilder;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
+import io.listguard.client.listing.Listing;
+import io.listguard.common.Futures;
+import io.listguard.common.SystemScheduler;
+import io.listguard.common.Units;
+import io.listguard.common.ValueType;
+import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.ProcessRole;
+import io.listguard.protocol.wire.ClusterStatus;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.s3api.S3Operation;
+import io.listguard.simulator.LagMode;
+import io.listguard.simulator.SimulatorControl;
+import io.listguard.simulator.SimulatorSettings;
+import io.listguard.verification.faults.ClusterInspector;
+import io.listguard.verification.history.Violation;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+
+/** The cluster, clients and figures of one scenario. The first failure ends the scenario. */
+final class ScenarioContext implements Closeable {
+  static final String CHECKED_LISTING_COUNT = "checked_listing_count";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration HANG_TIMEOUT = ClientPool.CALL_TIMEOUT.multipliedBy(8);
+  private static final int STORE_REQUEST_CONCURRENCY = 128;
+
+  /** A condition that is polled on the cluster. */
+  interface Condition {
+    boolean isSatisfied() throws IOException;
+  }
+
+  private final Closer resources = Closer.create();
+  private final SystemScheduler scheduler =
+      new SystemScheduler("check", Runtime.getRuntime().availableProcessors());
+  private final Map<String, Number> figures = new LinkedHashMap<>();
+  private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
+  private final LocalCluster cluster;
+  private final ClusterInspector inspector;
+  private final SimulatorControl simulator;
+  private final Duration maxLag;
+  private final Duration waitTimeout;
+  private final PrintWriter progress;
+
+  ScenarioContext(LocalCluster cluster, Duration maxLag, Duration waitTimeout, PrintWriter progress)
+      throws IOException {
+    this.cluster = cluster;
+    this.maxLag = maxLag;
+    this.waitTimeout = waitTimeout;
+    this.progress = progress;
+    inspector = new ClusterInspector(cluster.getEnvironment());
+    simulator = cluster.connectSimulator();
+    resources.register(scheduler::close);
+    resources.register(inspector::close);
+    resources.register(simulator::close);
+  }
+
+  ClusterInspector getInspector() {
+    return inspector;
+  }
+
+  SimulatorControl getSimulator() {
+    return simulator;
+  }
+
+  ListGuardClient getClient() {
+    return inspector.getClient();
+  }
+
+  ClusterProcess getIndexNode(int nodeId) {
+    return cluster.getProcesses(ProcessRole.INDEX).get(nodeId);
+  }
+
+  Duration getMaxLag() {
+    return maxLag;
+  }
+
+  ClientBuilder createClientBuilder() {
+    return ListGuardClient.builder()
+        .environment(cluster.getEnvironment())
+        .store(inspector.getStore())
+        .timeout(ClientPool.CALL_TIMEOUT);
+  }
+
+  /** Only every tenth client caches listings, which bounds the heap of thousands of readers. */
+  ClientPool createClients(int clientCount) {
+    List<ListGuardClient> clients = new ArrayList<>();
+    for (int i = 0; i < clientCount; i++) {
+      ClientBuilder builder = createClientBuilder();
+      clients.add((i % 10 == 0 ? builder : builder.listingCacheSize(0)).build());
+    }
+    var pool = new ClientPool(clients, scheduler, () -> incrementCount("retryable_refusal_count"));
+    resources.register(pool);
+    // Opens the connections, so that no measured call includes a handshake.
+    runCalls(clientCount, 64, unused -> pool.call(client -> client.existsAsync("/")));
+    return pool;
+  }
+
+  /** Runs {@code call} for 0 to {@code callCount - 1}, and returns the calls per second. */
+  @CanIgnoreReturnValue
+  <T> double runCalls(int callCount, int concurrency, IntFunction<CompletableFuture<T>> call) {
+    long startNanos = System.nanoTime();
+    var permits = new Semaphore(concurrency);
+    for (int number = 0; number < callCount; number++) {
+      acquirePermits(permits, 1);
+      startCall(call, number, permits);
+    }
+    acquirePermits(permits, concurrency);
+    return callCount * 1e9 / (System.nanoTime() - startNanos);
+  }
+
+  /** Starts a call whose failure ends the scenario, and releases one permit after it. */
+  <T> void startCall(IntFunction<CompletableFuture<T>> call, int number, Semaphore permits) {
+    Futures.addCallback(
+        Futures.call(() -> call.apply(number)),
+        unused -> permits.release(),
+        failure -> {
+          outcome.completeExceptionally(failure);
+          permits.release();
+        });
+  }
+
+  void acquirePermits(Semaphore permits, int permitCount) {
+    boolean acquired =
+        Uninterruptibles.tryAcquireUninterruptibly(permits, permitCount, HANG_TIMEOUT);
+    throwFirstFailure();
+    if (!acquired) {
+      throw new ViolationException(
+          Violation.Kind.NO_PROGRESS, "A call did not end within " + HANG_TIMEOUT);
+    }
+  }
+
+  boolean isRunning() {
+    return !outcome.isDone();
+  }
+
+  private void throwFirstFailure() {
+    if (outcome.isDone()) {
+      outcome.join();
+    }
+  }
+
+  /** Writes objects at the natural keys of paths, bypassing ListGuard. */
+  void putObjects(int objectCount, IntFunction<String> paths, IntFunction<byte[]> contents) {
+    runCalls(
+        objectCount,
+        STORE_REQUEST_CONCURRENCY,
+        i -> inspector.putObjectAsync(paths.apply(i), contents.apply(i)));
+  }
+
+  /** Waits until the store must show every earlier write. */
+  void waitForLag() {
+    sleepUninterruptibly(maxLag.plus(POLL_INTERVAL));
+  }
+
+  void waitUntil(String description, Condition condition) throws IOException {
+    logProgress("waiting until " + description);
+    long deadlineNanos = System.nanoTime() + waitTimeout.toNanos();
+    while (!condition.isSatisfied()) {
+      throwFirstFailure();
+      if (System.nanoTime() > deadlineNanos) {
+        throw new ViolationException(
+            Violation.Kind.NO_PROGRESS,
+            "Timeout after " + Units.formatDuration(waitTimeout) + " waiting until " + description);
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  void waitForEmptyBacklog(String path) throws IOException {
+    waitUntil(path + " has converged", () -> inspector.getBacklog(path).getConverged());
+  }
+
+  /** Checks that the objects under a converged directory equal its recursive listing (G8). */
+  void checkBucket(String path) throws IOException {
+    Optional<Violation> violation = inspector.checkConvergence(path, waitTimeout);
+    if (violation.isPresent()) {
+      throw new ViolationException(violation.get().kind(), violation.get().message());
+    }
+  }
+
+  void checkListing(ExpectedListing expected, String path, Listing listing) {
+    expected.checkListing(path, listing);
+    incrementCount(CHECKED_LISTING_COUNT);
+  }
+
+  void checkContent(String path, byte[] expected, byte[] actual) {
+    ViolationException.checkAnswer("The content of " + path, expected, actual);
+    incrementCount("checked_content_count");
+  }
+
+  /** Returns the foreground writes of each partition since the nodes started. */
+  long[] getPartitionWriteCounts() throws ListGuardException {
+    ClusterStatus status = inspector.getStatus();
+    long[] writeCounts = new long[status.getPartitionCount()];
+    status.getNodesList().stream()
+        .flatMap(node -> node.getGroupsList().stream())
+        .filter(group -> group.getGroupId() > 0)
+        .forEach(group -> writeCounts[group.getGroupId() - 1] += group.getWriteCount());
+    return writeCounts;
+  }
+
+  /** Returns the node whose reconciler has the most pending work. */
+  ClusterProcess findBusiestReconciler() throws ListGuardException {
+    return getIndexNode(
+        Collections.max(
+                inspector.getStatus().getNodesList(),
+                Comparator.comparingLong(
+                    node -> node.getReconciler().getBacklog().getPendingCount()))
+            .getNodeId());
+  }
+
+  ClusterProcess killBusiestReconciler() throws IOException {
+    ClusterProcess node = findBusiestReconciler();
+    logProgress("killing " + node);
+    node.kill();
+    incrementCount("reconciler_kill_count");
+    return node;
+  }
+
+  void restartNode(ClusterProcess node) throws IOException {
+    node.start();
+    node.awaitReady();
+  }
+
+  void configureLag(LagMode mode, Duration lag) {
+    String text = Units.formatDuration(lag);
+    simulator.configure(
+        Map.of(
+            SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(mode),
+            SimulatorSettings.LIST_LAG.key(), text,
+            SimulatorSettings.DELETE_LAG.key(), text));
+  }
+
+  /** Asks the simulator without lag. */
+  boolean hasObjects(String prefix) {
+    return !simulator.listTruth(prefix).isEmpty();
+  }
+
+  Explanation.IndexState getIndexState(String path) throws ListGuardException {
+    return inspector.explainPath(path).getIndexState();
+  }
+
+  static <T> double measureMedianMillis(int callCount, IntFunction<CompletableFuture<T>> call) {
+    double[] millis = new double[callCount];
+    for (int number = 0; number < callCount; number++) {
+      long startNanos = System.nanoTime();
+      call.apply(number).join();
+      millis[number] = (System.nanoTime() - startNanos) / 1e6;
+    }
+    return Quantiles.median().compute(millis);
+  }
+
+  long countStoreRequests(S3Operation... operations) {
+    Map<String, Long> requestCounts = simulator.getRequestCounts();
+    return Arrays.stream(operations)
+        .mapToLong(operation -> requestCounts.getOrDefault(operation.name(), 0L))
+        .sum();
+  }
+
+  void logProgress(String message) {
+    progress.printf("%5d s  %s%n", stopwatch.elapsed().toSeconds(), message).flush();
+  }
+
+  void putFigure(String name, Number value) {
+    figures.put(name, value);
+  }
+
+  void incrementCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+
+  Map<String, Number> getFigures() {
+    return ImmutableMap.<String, Number>builder().putAll(figures).putAll(counts).buildOrThrow();
+  }
+
+  @Override
+  public void close() throws IOException {
+    outcome.complete(null);
+    resources.close();
+  }
+}

@@ -1,0 +1,70 @@
+package io.listguard.verification.scale;
+
+import java.io.IOException;
+import java.lang.instrument.ClassDefinition;
+import java.lang.instrument.Instrumentation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import javassist.ClassPool;
+import javassist.CtClass;
+
+/** A Java agent that removes one safeguard from an index node by replacing method bodies. */
+public enum RemovedSafeguard {
+  /** The old name of a rename gets no tombstone. */
+  TOMBSTONES(new Patch("transaction.Transaction", "putTombstone", "clearSlot($1);")),
+
+  /** A tombstone is pruned without checking the claims or the store. */
+  PRUNE_VERIFICATION(
+      new Patch("reconciler.ReconcilerConfig", "getDeleteTime", "return Duration.ZERO;"),
+      new Patch(
+          "reconciler.RowFinder",
+          "findUnreferenced",
+          "return CompletableFuture.completedFuture($1);"),
+      new Patch(
+          "reconciler.Pruner", "findUnlisted", "return CompletableFuture.completedFuture($2);"),
+      new Patch(
+          "reconciler.Pruner", "findUnreadable", "return CompletableFuture.completedFuture($1);")),
+
+  /** An import scans at once, instead of a lag bound after its request. */
+  IMPORT_DELAY(new Patch("reconciler.ReconcilerConfig", "lagBound", "return Duration.ZERO;"));
+
+  private record Patch(String className, String methodName, String body) {}
+
+  @SuppressWarnings("ImmutableEnumChecker") // Patch has only strings.
+  private final List<Patch> patches;
+
+  RemovedSafeguard(Patch... patches) {
+    this.patches = List.of(patches);
+  }
+
+  /** Fails the JVM's start if a patched method no longer exists. */
+  public static void premain(String safeguardName, Instrumentation instrumentation)
+      throws Exception {
+    ClassPool pool = ClassPool.getDefault();
+    pool.importPackage("java.time");
+    pool.importPackage("java.util.concurrent");
+    for (Patch patch : valueOf(safeguardName).patches) {
+      CtClass type = pool.get("io.listguard.server." + patch.className());
+      type.defrost();
+      type.getDeclaredMethod(patch.methodName()).setBody(patch.body());
+      instrumentation.redefineClasses(
+          new ClassDefinition(Class.forName(type.getName()), type.toBytecode()));
+    }
+  }
+
+  /** Returns the JVM option. The jar has only a manifest, as nodes share the test's class path. */
+  String createAgentOption(Path directory) throws IOException {
+    var manifest = new Manifest();
+    Attributes attributes = manifest.getMainAttributes();
+    attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    attributes.putValue("Premain-Class", RemovedSafeguard.class.getName());
+    attributes.putValue("Can-Redefine-Classes", "true");
+    Path jar = directory.resolve("agent.jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    return "-javaagent:" + jar + "=" + name();
+  }
+}
