@@ -17,3 +17,8 @@ CPU time of `listguard ls`, two runs each on a heavily loaded machine:
 
 JDK 17 cannot create the archive automatically, and it fits only one JDK build and one set of jars. A quarter of a
 second did not justify a cache that the script would have to maintain.
+
+## The first build
+
+The script first ran `mvn package -DskipTests`, which took 316 s of CPU time. Without Error Prone and test
+compilation, and with Maven on C1 only, a fresh clone takes 43 s. The three changes were not measured separately.

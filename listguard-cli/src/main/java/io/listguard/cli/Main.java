@@ -36,6 +36,7 @@ import picocli.CommandLine.Command;
       TokenCommand.class,
       ProcessCommand.Server.class,
       ProcessCommand.Simulator.class,
+      ProcessCommand.Gateway.class,
       VerifyCommand.class,
       SettingsCommand.class,
       ClasspathCommand.class,

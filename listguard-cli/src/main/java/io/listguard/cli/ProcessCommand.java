@@ -30,6 +30,14 @@ abstract class ProcessCommand implements Callable<Integer> {
     }
   }
 
+  @Command(name = "gateway", description = "Run an S3 gateway in the foreground.")
+  static final class Gateway extends ProcessCommand {
+    @Override
+    void runMain(String... arguments) throws Exception {
+      io.listguard.gateway.Gateway.main(arguments);
+    }
+  }
+
   @Command(name = "server", description = "Run an index node in the foreground.")
   static final class Server extends ProcessCommand {
     @Override
