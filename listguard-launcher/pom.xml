@@ -12,6 +12,10 @@
   <artifactId>listguard-launcher</artifactId>
   <description>Starts and stops the processes of a local cluster.</description>
 
+  <properties>
+    <excludedGroups>external-clients</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.listguard</groupId>
@@ -41,4 +45,27 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <!-- Needs aws, rclone and a python3 with boto3 on PATH. -->
+      <id>external-clients</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <!-- The tests create local files with non-ASCII names. -->
+                <LC_ALL>C.UTF-8</LC_ALL>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
