@@ -5,6 +5,7 @@ import os
 import random
 import unittest
 import urllib.error
+import urllib.parse
 import urllib.request
 
 import boto3
@@ -103,6 +104,18 @@ class GatewayTest(unittest.TestCase):
         entries = first_page["Contents"] + second_page["Contents"]
         self.assertEqual([entry["Key"] for entry in entries], keys)
         self.assertEqual(list_entries("list_objects_v2", "snapshot/old/"), [])
+
+    def test_job_commits_only_once(self):
+        put_object("commit/job 1+%/first")
+        put_object("commit/job2/second")
+        options = {"Bucket": BUCKET, "Key": "commit/output/", "DestinationIfNoneMatch": "*"}
+        source = urllib.parse.quote(f"{BUCKET}/commit/job 1+%/")
+        s3.rename_object(RenameSource=source, **options)
+        with self.assert_error("NoSuchKey"):
+            s3.rename_object(RenameSource=source, **options)
+        with self.assert_error("PreconditionFailed"):
+            s3.rename_object(RenameSource="commit/job2/", **options)
+        self.assertEqual(list_entries("list_objects_v2", "commit/output/"), ["commit/output/first"])
 
     def test_multipart_upload_keeps_content_and_metadata(self):
         key = "multipart/file"

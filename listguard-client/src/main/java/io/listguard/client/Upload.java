@@ -53,8 +53,20 @@ public final class Upload {
    * Publishes the file. Fails with {@code DIRECTORY_MOVED} if its parent was renamed or deleted.
    */
   public CompletableFuture<FileInfo> commit() {
+    return commitIn(parent);
+  }
+
+  /**
+   * Publishes the file in the directory that its path leads to now, as {@link ListGuardClient#put}
+   * does, even if the original parent was renamed or deleted.
+   */
+  public CompletableFuture<FileInfo> commitAtPath() {
+    return commitIn(null);
+  }
+
+  private CompletableFuture<FileInfo> commitIn(@Nullable ResolvedDirectory directory) {
     return Calls.start(
-        () -> stage().thenCompose(object -> creator.commit(path, parent, object, options)));
+        () -> stage().thenCompose(object -> creator.commit(path, directory, object, options)));
   }
 
   /** Discards the file. Has no effect after {@link #commit} was called. */

@@ -58,7 +58,7 @@ final class FileWriter implements S3Backend.ObjectWriter {
   public CompletableFuture<String> commit() {
     return stream == null
         ? buffer.commit()
-        : useStream(Upload::commit)
+        : useStream(Upload::commitAtPath)
             .thenApply(FileInfo::etag)
             .whenComplete((etag, failure) -> buffer.abort());
   }

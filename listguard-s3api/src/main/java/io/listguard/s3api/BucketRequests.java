@@ -155,6 +155,12 @@ final class BucketRequests {
       throw new S3Exception(
           S3Exception.Code.MALFORMED_X_M_L, "Expected 1 to 1000 keys, not " + keys.size());
     }
+    for (String condition : List.of("ETag", "LastModifiedTime", "Size", "VersionId")) {
+      if (document.getChildren("Object").anyMatch(object -> object.findText(condition) != null)) {
+        throw new S3Exception(
+            S3Exception.Code.NOT_IMPLEMENTED, "DeleteObjects does not support " + condition);
+      }
+    }
     boolean quiet = Boolean.parseBoolean(document.findText("Quiet"));
     return Futures.mapAll(
             keys,

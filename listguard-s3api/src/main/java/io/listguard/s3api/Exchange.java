@@ -82,6 +82,7 @@ final class Exchange {
     var bucket = new BucketRequests(backend);
     return switch (operation) {
       case GET, HEAD -> objects.getObject(request, operation == S3Operation.HEAD);
+      case GET_TAGS -> objects.getTags(request);
       case LIST -> bucket.listObjects(request);
       case LIST_UPLOADS -> bucket.listUploads(request);
       case HEAD_BUCKET -> CompletableFuture.completedFuture(new S3Response(200));

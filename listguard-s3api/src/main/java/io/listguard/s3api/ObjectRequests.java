@@ -65,6 +65,13 @@ final class ObjectRequests {
             });
   }
 
+  /** Tags are not stored, but the AWS CLI reads the source's tags before a multipart copy. */
+  CompletableFuture<S3Response> getTags(RequestHead request) {
+    return backend
+        .openReader(request.key(), /* headOnly= */ true)
+        .thenApply(unused -> new XmlBuilder("Tagging").add("TagSet", "").toResponse(200));
+  }
+
   /** Throws if If-Match or If-Unmodified-Since fails, and returns false for "not modified". */
   private static boolean checkConditions(HttpHeaders headers, String prefix, ObjectSummary object) {
     long modifiedMillis = object.lastModified().toEpochMilli();

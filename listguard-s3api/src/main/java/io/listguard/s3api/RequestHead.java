@@ -70,6 +70,9 @@ record RequestHead(
           "versions");
 
   S3Operation getOperation() {
+    if (method.equals("GET") && !key.isEmpty() && parameters.containsKey("tagging")) {
+      return S3Operation.GET_TAGS;
+    }
     boolean part = parameters.containsKey("uploadId");
     boolean uploads = parameters.containsKey("uploads");
     boolean copy = headers.contains("x-amz-copy-source");

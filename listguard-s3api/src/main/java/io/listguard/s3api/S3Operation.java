@@ -4,6 +4,7 @@ package io.listguard.s3api;
 public enum S3Operation {
   GET,
   HEAD,
+  GET_TAGS,
   LIST,
   LIST_UPLOADS,
   HEAD_BUCKET,
