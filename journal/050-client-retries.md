@@ -13,12 +13,16 @@ The loss or pause of one node must fail no call and delay it by at most 2 s. Wit
    cut off from its peers, which holds a request until its own timeout.
 3. **Hedging (chosen).** After 1 s the same bytes also go to the next node, and the first attempt stays open. The first
    result wins, and "not applied" waits until every attempt was refused. The cost is at most one copy of a slow request on
-   each node. A batch gets a longer delay in proportion to its size.
+   each node.
 
 ## Details that were wrong at first
 
 - Retrying until the deadline made the last attempt time out whenever a node without a quorum takes seconds to refuse,
   so a series of clear refusals ended as "outcome unknown". No attempt now starts with less time than a refusal took.
+- Batches were hedged too, after 1 s plus 0.5 ms a path. With 8 concurrent task commits of 1,000 renames on a saturated
+  machine, a commit timed out in both of two runs. Copies of one batch request the same locks on many partitions without
+  waiting, so they can abort each other repeatedly; we inferred this cause from the code and did not trace it. A batch now
+  has one attempt at a time.
 - Renewing one upload lease for a client's lifetime would keep its abandoned objects for as long. Uploads take a new
   lease after a third of its duration, and only an unfinished upload renews.
 

@@ -3,6 +3,7 @@ package io.listguard.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes and renames that take effect at one instant, or not at all. The deletes are applied
@@ -33,7 +34,7 @@ public final class Batch {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof Batch batch
         && deletions.equals(batch.deletions)
         && moves.equals(batch.moves);

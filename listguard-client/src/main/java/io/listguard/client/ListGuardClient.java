@@ -282,8 +282,7 @@ public final class ListGuardClient implements AutoCloseable {
 
   private <T> CompletableFuture<T> sendUnhedged(
       Request.Builder request, Duration timeout, Function<Response, T> getBody) {
-    var policy =
-        RetryPolicy.forMutation(sender.getScheduler().nanoTime() + timeout.toNanos(), timeout);
+    var policy = RetryPolicy.forLongMutation(sender.getScheduler().nanoTime() + timeout.toNanos());
     return Calls.start(
         () -> sender.send(request, policy).thenApply(reply -> getBody.apply(reply.message())));
   }

@@ -18,7 +18,7 @@ import java.util.Objects;
 
 /** A mutation with valid paths that is not yet bound to parent directories or a request id. */
 final class Mutation {
-  /** Added to the timeouts for each path, so that a large batch is neither hedged nor abandoned. */
+  /** Added to the timeout for each path, so that a large batch is not abandoned. */
   private static final long PROCESSING_NANOS_PER_PATH = 500_000;
 
   private final MutationRequest.Builder request = MutationRequest.newBuilder();
@@ -98,6 +98,10 @@ final class Mutation {
 
   List<String> getRemovedPaths() {
     return removedPaths;
+  }
+
+  boolean isBatch() {
+    return request.hasBatch();
   }
 
   Duration getProcessingTime() {

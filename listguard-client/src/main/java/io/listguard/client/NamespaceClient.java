@@ -178,7 +178,9 @@ final class NamespaceClient {
               }
               return sender.send(
                   createRequest(mutation, parents, time),
-                  RetryPolicy.forMutation(deadline, mutation.getProcessingTime()));
+                  mutation.isBatch()
+                      ? RetryPolicy.forLongMutation(deadline)
+                      : RetryPolicy.forMutation(deadline));
             })
         .thenApply(
             reply -> {

@@ -67,6 +67,18 @@ class RetryTest {
   }
 
   @Test
+  void slowBatchIsNotSentToASecondNode() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    index.attemptCount = 0;
+    index.faultOfNode = node -> Fault.REQUEST_LOST;
+    Batch batch =
+        new Batch().delete("/directory/a", DeleteMode.FILE).delete("/directory/b", DeleteMode.FILE);
+
+    assertThat(awaitFailure(client.applyAsync(batch))).contains(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(index.attemptCount).isOne();
+  }
+
+  @Test
   void cachedParentCostsOneRequest() {
     assertThat(awaitFailure(putFile())).isEmpty();
     index.attemptCount = 0;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * sent. No attempt starts after that decision.
  */
 final class RetriedCall {
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
   private static final Duration INITIAL_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_OVERLOAD_DELAY = Duration.ofSeconds(1);
@@ -69,7 +70,7 @@ final class RetriedCall {
       boolean hedging = !pendingNodes.isEmpty();
       if (decided
           || permanentFailure != null
-          || pendingNodes.cardinality() == nodeCount
+          || pendingNodes.cardinality() == (policy.hedged() ? nodeCount : 1)
           || (hedging && remainingNanos <= minAttemptNanos)) {
         return;
       }
@@ -78,7 +79,7 @@ final class RetriedCall {
       pendingNodes.set(node);
       attemptStartNanos[node] = scheduler.nanoTime();
       nextNode = (node + 1) % nodeCount;
-      scheduleAttempt(policy.hedgeDelay().multipliedBy(pendingNodes.cardinality()));
+      scheduleAttempt(HEDGE_DELAY.multipliedBy(pendingNodes.cardinality()));
     }
     sendAttempt(node, Duration.ofNanos(Math.max(1, remainingNanos)));
   }

@@ -1,24 +1,24 @@
 package io.listguard.client.transport;
 
-import java.time.Duration;
-
 /**
  * How a request is retried.
  *
  * @param deadlineNanos the scheduler time at which the request fails
- * @param hedgeDelay how long an attempt may be unanswered before another node gets the request too.
+ * @param hedged whether another node gets the request too while an attempt is unanswered.
  *     Heartbeats do not detect a node that is cut off from the other nodes alone.
  * @param hasEffect whether an unanswered attempt makes the outcome unknown
  */
-public record RetryPolicy(long deadlineNanos, Duration hedgeDelay, boolean hasEffect) {
-  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
-
+public record RetryPolicy(long deadlineNanos, boolean hedged, boolean hasEffect) {
   public static RetryPolicy forRead(long deadlineNanos) {
-    return new RetryPolicy(deadlineNanos, HEDGE_DELAY, false);
+    return new RetryPolicy(deadlineNanos, true, false);
   }
 
-  /** Returns the policy of a mutation on which a healthy node may spend {@code processingTime}. */
-  public static RetryPolicy forMutation(long deadlineNanos, Duration processingTime) {
-    return new RetryPolicy(deadlineNanos, HEDGE_DELAY.plus(processingTime), true);
+  public static RetryPolicy forMutation(long deadlineNanos) {
+    return new RetryPolicy(deadlineNanos, true, true);
+  }
+
+  /** For a long request, whose concurrent copies would abort each other on their locks. */
+  public static RetryPolicy forLongMutation(long deadlineNanos) {
+    return new RetryPolicy(deadlineNanos, false, true);
   }
 }

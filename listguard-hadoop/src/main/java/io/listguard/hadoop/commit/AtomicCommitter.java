@@ -1,12 +1,10 @@
 package io.listguard.hadoop.commit;
 
 import com.google.common.collect.ImmutableSet;
-import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
-import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
-import io.listguard.client.NotAppliedException;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.commit.TreeMerge.Move;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -33,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: the job's output holds all files of at most one attempt of each task, because an
  * attempt moves its files and its marker in one batch, and the marker replaces nothing. The job
- * commit deletes {@code committed/} first, after which no attempt can commit.
+ * commit renames {@code committed/} first, after which no attempt can commit.
  *
  * <p>The superclass is inactive; Spark asks only a {@link FileOutputCommitter} for its work path.
  */
@@ -112,18 +110,10 @@ public class AtomicCommitter extends FileOutputCommitter {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
     TaskID task = context.getTaskAttemptID().getTaskID();
     String marker = jobAttemptPath + "/committed/" + task.getTaskType() + "-" + task.getId();
-    try {
-      new TreeMerge(client, Set.of(), /* replacePartitions= */ false)
-          .mergeInto(
-              attemptPath + "/output",
-              jobAttemptPath + "/output",
-              () -> new Batch().rename(attemptPath + "/marker", marker, /* overwrite= */ false));
-    } catch (NotAppliedException e) {
-      if (!client.exists(marker)) {
-        throw e;
-      }
-      LOG.info("Discarding {}: its task is committed already", context.getTaskAttemptID());
-    }
+    new TreeMerge(client, Set.of(), /* replacePartitions= */ false)
+        .mergeOnce(
+            new Move(attemptPath + "/output", jobAttemptPath + "/output"),
+            new Move(attemptPath + "/marker", marker));
   }
 
   @Override
@@ -133,7 +123,8 @@ public class AtomicCommitter extends FileOutputCommitter {
 
   @Override
   public void commitJob(JobContext context) throws IOException {
-    client.delete(jobAttemptPath + "/committed", DeleteMode.RECURSIVE);
+    var marker = new Move(jobAttemptPath + "/sealed", jobAttemptPath + "/published");
+    client.rename(jobAttemptPath + "/committed", marker.source());
     String stagedOutput = jobAttemptPath + "/output";
     if (context.getConfiguration().getBoolean(SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)) {
       client.put(stagedOutput + "/" + SUCCEEDED_FILE_NAME, new byte[0], CreateOptions.OVERWRITE);
@@ -143,7 +134,7 @@ public class AtomicCommitter extends FileOutputCommitter {
             .map(fileSystem::toClientPath)
             .collect(ImmutableSet.toImmutableSet());
     new TreeMerge(client, deletedPaths, isReplacingPartitions())
-        .mergeInto(stagedOutput, fileSystem.toClientPath(outputDirectory), Batch::new);
+        .mergeOnce(new Move(stagedOutput, fileSystem.toClientPath(outputDirectory)), marker);
     try {
       cleanupJob(context);
     } catch (IOException e) {

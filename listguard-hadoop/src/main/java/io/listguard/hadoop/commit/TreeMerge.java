@@ -6,18 +6,17 @@ import com.google.common.collect.Lists;
 import io.listguard.client.Batch;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
-import io.listguard.client.NotAppliedException;
+import io.listguard.client.ListGuardException;
+import io.listguard.client.OutcomeUnknownException;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
 import io.listguard.hadoop.HadoopErrors;
 import io.listguard.protocol.listing.ListingEntry;
-import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param replacePartitions whether a subdirectory that holds files replaces its counterpart
  */
 record TreeMerge(ListGuardClient client, Set<String> deletedPaths, boolean replacePartitions) {
+  private static final int MAX_UNKNOWN_OUTCOMES = 5;
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
 
-  private record Move(String source, String destination) {
+  record Move(String source, String destination) {
     Move resolveChild(String name) {
       return new Move(
           source + "/" + name, (destination.equals("/") ? "" : destination) + "/" + name);
@@ -41,31 +41,47 @@ record TreeMerge(ListGuardClient client, Set<String> deletedPaths, boolean repla
   private record Inspection(Move move, @Nullable Listing entries) {}
 
   /**
-   * Merges {@code source}, which must not change meanwhile, together with the operations of {@code
-   * initialBatch}. Plans again while concurrent writers invalidate the plan.
+   * Merges {@code root}, whose source must not change meanwhile, unless the destination of {@code
+   * marker} exists. The batch renames the marker too, so at most one batch is ever applied, and it
+   * is safe to plan another after a conflict or an unknown outcome.
    */
-  void mergeInto(String source, String destination, Supplier<Batch> initialBatch)
-      throws IOException {
-    var root = new Move(source, destination);
-    Batch batch = planBatch(root, initialBatch.get());
+  void mergeOnce(Move root, Move marker) throws IOException {
+    Batch refusedBatch = null;
+    int unknownOutcomeCount = 0;
     while (true) {
+      Batch batch = null;
       try {
+        batch = planBatch(root, marker);
         client.apply(batch);
         return;
-      } catch (NotAppliedException e) {
-        if (e.getCode() != ErrorCode.ALREADY_EXISTS && e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
+      } catch (ListGuardException e) {
+        if (isMarkerMoved(marker)) {
+          return;
         }
-        Batch refused = batch;
-        batch = planBatch(root, initialBatch.get());
-        if (batch.equals(refused)) {
-          throw e;
+        boolean retryable =
+            switch (e.getCode()) {
+              case OUTCOME_UNKNOWN -> ++unknownOutcomeCount < MAX_UNKNOWN_OUTCOMES;
+              case ALREADY_EXISTS, NOT_FOUND -> batch != null && !batch.equals(refusedBatch);
+              default -> false;
+            };
+        if (!retryable) {
+          throw unknownOutcomeCount == 0
+              ? e
+              : new OutcomeUnknownException(root.destination() + " may have been committed", e);
         }
+        refusedBatch = batch;
       }
     }
   }
 
-  private Batch planBatch(Move root, Batch batch) throws IOException {
+  /** Returns false also if the index cannot answer. */
+  private boolean isMarkerMoved(Move marker) throws IOException {
+    return HadoopErrors.awaitResult(
+        client.existsAsync(marker.destination()).exceptionally(unused -> false));
+  }
+
+  private Batch planBatch(Move root, Move marker) throws IOException {
+    Batch batch = new Batch().rename(marker.source(), marker.destination(), /* overwrite= */ false);
     for (String path : deletedPaths) {
       if (client.exists(path)) {
         batch.delete(path, DeleteMode.RECURSIVE);
