@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -35,7 +36,7 @@ final class PruningProbe {
     return prunes;
   }
 
-  void observePrune(Subtree subtree, BooleanSupplier stopRequested) {
+  void observePrune(Subtree subtree, Duration lagBound, BooleanSupplier stopRequested) {
     // A store-only subtree has this file already, so there the create is rejected.
     String path = subtree.path() + "/a.b";
     String key = path.substring(1);
@@ -48,6 +49,10 @@ final class PruningProbe {
       return;
     }
     subtree.executeUntilAnswered(new Call.Delete(path, false));
+    // Polling finds the time of a prune, but its own LISTs would mask a pruner that sends none.
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      sleepUninterruptibly(lagBound.multipliedBy(4).plusSeconds(8));
+    }
     if (!awaitState(
         subtree,
         path,

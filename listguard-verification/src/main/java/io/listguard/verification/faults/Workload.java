@@ -60,7 +60,7 @@ final class Workload {
       startWorker(mix.get(i % mix.size()));
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
-      startWorker(subtree -> probe.observePrune(subtree, () -> stopRequested));
+      startWorker(subtree -> probe.observePrune(subtree, lagBound, () -> stopRequested));
     }
     startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
   }

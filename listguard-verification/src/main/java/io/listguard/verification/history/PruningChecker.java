@@ -3,14 +3,16 @@ package io.listguard.verification.history;
 import io.listguard.simulator.LoggedRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Checks prunes against the store's request log (G3). Before a prune, the object must have been
- * deleted, and a LIST must have covered its key a lag bound after the key's last write. Keys must
- * be ASCII and never created again.
+ * deleted, and a LIST within its directory must have covered its key a lag bound later. The {@code
+ * explain} call that observes a prune sends one such LIST itself, so the log must have two. Keys
+ * must be ASCII and never created again.
  */
 public final class PruningChecker {
   /** The tombstone of an object at {@code key} was pruned no later than {@code observedTime}. */
@@ -18,9 +20,9 @@ public final class PruningChecker {
 
   private static final class Evidence {
     final long pruneMillis;
+    final List<Long> listMillis = new ArrayList<>();
     long lastPutMillis;
     long lastDeleteMillis;
-    long lastListMillis;
 
     Evidence(long pruneMillis) {
       this.pruneMillis = pruneMillis;
@@ -52,12 +54,16 @@ public final class PruningChecker {
         .subMap(listing.key(), listing.key() + Character.MAX_VALUE)
         .forEach(
             (key, evidence) -> {
-              if (listing.timeMillis() <= evidence.pruneMillis
-                  && key.compareTo(listing.startKey()) >= 0
-                  && (listing.endKey().isEmpty() || key.compareTo(listing.endKey()) < 0)) {
-                evidence.lastListMillis = Math.max(evidence.lastListMillis, listing.timeMillis());
+              if (listing.timeMillis() <= evidence.pruneMillis && coversKey(listing, key)) {
+                evidence.listMillis.add(listing.timeMillis());
               }
             });
+  }
+
+  private static boolean coversKey(LoggedRequest listing, String key) {
+    return key.indexOf('/', listing.key().length()) < 0
+        && key.compareTo(listing.startKey()) >= 0
+        && (listing.endKey().isEmpty() || key.compareTo(listing.endKey()) < 0);
   }
 
   public List<Violation> findViolations(Duration lagBound) {
@@ -68,19 +74,20 @@ public final class PruningChecker {
   }
 
   private static boolean isVerified(Evidence evidence, Duration lagBound) {
+    long settledMillis = evidence.lastDeleteMillis + lagBound.toMillis();
     return evidence.lastDeleteMillis > evidence.lastPutMillis
-        && evidence.lastListMillis >= evidence.lastDeleteMillis + lagBound.toMillis();
+        && evidence.listMillis.stream().filter(millis -> millis >= settledMillis).count() >= 2;
   }
 
   private static Violation createViolation(String key, Evidence evidence) {
     return new Violation(
         Violation.Kind.PRUNED_WITHOUT_VERIFICATION,
-        "%s was pruned by %d ms; last PUT at %d, DELETE at %d, LIST at %d"
+        "%s was pruned by %d ms; last PUT at %d, DELETE at %d, LIST at %s"
             .formatted(
                 key,
                 evidence.pruneMillis,
                 evidence.lastPutMillis,
                 evidence.lastDeleteMillis,
-                evidence.lastListMillis));
+                evidence.listMillis));
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class PruningCheckerTest {
   private static final LoggedRequest DELETE = createWrite(10, S3Operation.DELETE);
   private static final LoggedRequest LIST = createListing(60, "d/", "", "");
+  private static final LoggedRequest OBSERVER_LIST = createListing(99, "d/f", "", "");
 
   @Test
   void acceptsListingOneLagBoundAfterDelete() {
@@ -33,6 +34,7 @@ class PruningCheckerTest {
 
   @Test
   void rejectsListingThatDoesNotCoverKey() {
+    assertThat(checkRequests(DELETE, createListing(60, "", "", ""))).hasSize(1);
     assertThat(checkRequests(DELETE, createListing(60, "e/", "", ""))).hasSize(1);
     assertThat(checkRequests(DELETE, createListing(60, "d/", "d/g", ""))).hasSize(1);
     assertThat(checkRequests(DELETE, createListing(60, "d/", "", "d/f"))).hasSize(1);
@@ -55,6 +57,7 @@ class PruningCheckerTest {
   private static List<Violation> checkRequests(LoggedRequest... requests) {
     var checker =
         new PruningChecker(List.of(new PruningChecker.Prune("d/f", Instant.ofEpochMilli(100))));
+    checker.addRequest(OBSERVER_LIST);
     List.of(requests).forEach(checker::addRequest);
     return checker.findViolations(Duration.ofMillis(50));
   }
