@@ -39,7 +39,7 @@ final class TopologyCoordinator {
     this.executor = MoreExecutors.newSequentialExecutor(host.blockingExecutor());
   }
 
-  /** Starts a planning step if its input has changed. A step fails only if the term ends. */
+  /** Starts a planning step if its input has changed or the last step failed. */
   void scheduleTick() {
     Leadership leadership = findLeadership();
     if (leadership != null && lastStep.isDone()) {
@@ -48,7 +48,7 @@ final class TopologyCoordinator {
               leadership.getTerm(),
               host.topology().get().getVersion(),
               host.peers().getReachableNodes());
-      if (!input.equals(lastInput)) {
+      if (!input.equals(lastInput) || lastStep.isCompletedExceptionally()) {
         lastInput = input;
         lastStep = changeMembers(MembershipChange.getDefaultInstance());
       }
