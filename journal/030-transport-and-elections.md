@@ -23,6 +23,9 @@ No other term ended in that run except by a transfer, nor in a run with 1 MB bat
 Three new JVMs had leaders for all groups after 2.7 s at a load average of about 10. An idle node used 0.05 cores,
 measured 30 s after its start.
 
+Overload can still cause elections. Two full clusters that ran benchmarks at a load average above 100 had pings time out, and lost
+about 40 and 85 terms without any injected fault. A timeout that adapts to such false suspicions has not been tried.
+
 **What failed.**
 
 - SOFAJRaft's `ThroughputSnapshotThrottle` charges the requested size, and the copier requests 2 GiB for a snapshot's metadata
