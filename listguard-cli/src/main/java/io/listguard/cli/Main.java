@@ -3,7 +3,9 @@ package io.listguard.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.common.ValueType;
+import io.listguard.verification.BenchCommand;
 import io.listguard.verification.VerifyCommand;
+import io.listguard.verification.scale.DemoCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -37,6 +39,8 @@ import picocli.CommandLine.Command;
       ProcessCommand.Server.class,
       ProcessCommand.Simulator.class,
       ProcessCommand.Gateway.class,
+      DemoCommand.class,
+      BenchCommand.class,
       VerifyCommand.class,
       SettingsCommand.class,
       ClasspathCommand.class,

@@ -114,6 +114,11 @@ public final class ListGuardClient implements AutoCloseable {
     return callWithPath(path, parsed -> listings.listPage(parsed, options));
   }
 
+  /** Frees the cached listings of one path. */
+  public void clearListingCache(String path) {
+    listings.clearCache(NamespacePath.parse(path));
+  }
+
   /** Frees the cached listings. Listings are current without this. */
   public void clearListingCache() {
     listings.clearCache();

@@ -77,6 +77,12 @@ public final class ListingClient {
   }
 
   /** Drops the cached listings, after which each directory is transferred in full again. */
+  public void clearCache(NamespacePath path) {
+    if (cache != null) {
+      cache.asMap().keySet().removeIf(key -> key.path().equals(path));
+    }
+  }
+
   public void clearCache() {
     if (cache != null) {
       cache.invalidateAll();

@@ -39,6 +39,10 @@ final class ClientPool implements Closeable {
     this.onRefusal = onRefusal;
   }
 
+  ListGuardClient takeNextClient() {
+    return clients.get(Math.floorMod(callCount.getAndIncrement(), clients.size()));
+  }
+
   int getClientCount() {
     return clients.size();
   }
@@ -67,7 +71,7 @@ final class ClientPool implements Closeable {
   private <T> CompletableFuture<T> startAttempt(
       Function<ListGuardClient, CompletableFuture<T>> operation, int attemptNumber) {
     return Futures.recover(
-        operation.apply(clients.get(Math.floorMod(callCount.getAndIncrement(), clients.size()))),
+        operation.apply(takeNextClient()),
         NotAppliedException.class,
         failure -> {
           if (attemptNumber == MAX_ATTEMPT_COUNT || !RETRYABLE_CODES.contains(failure.getCode())) {

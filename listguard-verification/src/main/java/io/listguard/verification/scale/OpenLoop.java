@@ -22,6 +22,11 @@ final class OpenLoop {
     }
   }
 
+  /** A call that needs its scheduled start. */
+  interface Call {
+    CompletableFuture<Void> start(int number, long scheduledNanos);
+  }
+
   private static final long MAX_PARK_NANOS = 50_000_000;
 
   private final ScenarioContext context;
@@ -38,6 +43,10 @@ final class OpenLoop {
       double callsPerSecond,
       int callerCount,
       IntFunction<CompletableFuture<Void>> call) {
+    this(context, callsPerSecond, callerCount, (number, scheduledNanos) -> call.apply(number));
+  }
+
+  OpenLoop(ScenarioContext context, double callsPerSecond, int callerCount, Call call) {
     this.context = context;
     this.callerCount = callerCount;
     idleCallers = new Semaphore(callerCount);
@@ -47,7 +56,7 @@ final class OpenLoop {
             task -> new Thread(task, "open-loop").start());
   }
 
-  private long generateArrivals(double callsPerSecond, IntFunction<CompletableFuture<Void>> call) {
+  private long generateArrivals(double callsPerSecond, Call call) {
     long arrivalCount = 0;
     int callCount = 0;
     long nextNanos = startNanos;
@@ -63,7 +72,7 @@ final class OpenLoop {
       if (idleCallers.tryAcquire()) {
         context.startCall(
             number ->
-                call.apply(number)
+                call.start(number, scheduledNanos)
                     .thenRun(
                         () ->
                             latencyMicros.recordValue((System.nanoTime() - scheduledNanos) / 1000)),
@@ -72,6 +81,10 @@ final class OpenLoop {
       }
     }
     return arrivalCount - callCount;
+  }
+
+  void stopArrivals() {
+    stopped = true;
   }
 
   /** Waits for the calls in flight, and throws the scenario's first failure. */

@@ -36,10 +36,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--full", description = "Use the full sizes and 90 s of lag as defaults.")
   private boolean full;
 
-  @Option(names = "--max-lag", description = "The store's lag and the lag bound (1s, full: 90s).")
+  @Option(names = "--max-lag", description = "The store's lag and the lag bound.")
   private @Nullable Duration maxLag;
 
-  @Option(names = "--timeout", description = "The longest wait for the reconciler (3m, full: 30m).")
+  @Option(names = "--timeout", description = "The longest wait for the reconciler.")
   private @Nullable Duration waitTimeout;
 
   @Option(names = "--directory", description = "Keeps the cluster and its logs.")
@@ -56,6 +56,22 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return Map.of();
   }
 
+  Duration getDefaultLag() {
+    return Duration.ofSeconds(1);
+  }
+
+  Duration getDefaultTimeout() {
+    return Duration.ofMinutes(3);
+  }
+
+  Optional<String> findUsageError() {
+    return Optional.empty();
+  }
+
+  final PrintWriter getOutput() {
+    return command.commandLine().getOut();
+  }
+
   abstract void runScenario(ScenarioContext context) throws IOException, InterruptedException;
 
   /** Returns {@code optionValue} if it was given, and otherwise the default for the size. */
@@ -66,14 +82,19 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     checkCounts();
+    findUsageError()
+        .ifPresent(
+            message -> {
+              throw new ParameterException(command.commandLine(), message);
+            });
     Path outputDirectory =
         directory == null ? Files.createTempDirectory("listguard-verify-") : directory;
     if (LocalCluster.exists(outputDirectory)) {
       throw new FileAlreadyExistsException(
           outputDirectory.toString(), null, "already holds a cluster");
     }
-    Duration lag = selectValue(maxLag, Duration.ofSeconds(1), Duration.ofSeconds(90));
-    Duration timeout = selectValue(waitTimeout, Duration.ofMinutes(3), Duration.ofMinutes(30));
+    Duration lag = selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
+    Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     ClusterBuilder builder =
         LocalCluster.builder(outputDirectory)
             .setGatewayCount(0)

@@ -13,6 +13,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.common.SystemScheduler;
 import io.listguard.common.Units;
 import io.listguard.common.ValueType;
@@ -43,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** The cluster, clients and figures of one scenario. The first failure ends the scenario. */
 final class ScenarioContext implements Closeable {
@@ -83,6 +85,18 @@ final class ScenarioContext implements Closeable {
     resources.register(simulator::close);
   }
 
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  List<ClusterProcess> getProcesses() {
+    return cluster.getProcesses();
+  }
+
+  ClusterProcess getProcess(String name) {
+    return cluster.getProcess(name);
+  }
+
   ClusterInspector getInspector() {
     return inspector;
   }
@@ -112,10 +126,14 @@ final class ScenarioContext implements Closeable {
 
   /** Only every tenth client caches listings, which bounds the heap of thousands of readers. */
   ClientPool createClients(int clientCount) {
+    return createClients(clientCount, index -> index % 10 == 0);
+  }
+
+  ClientPool createClients(int clientCount, IntPredicate cachesListings) {
     List<ListGuardClient> clients = new ArrayList<>();
     for (int i = 0; i < clientCount; i++) {
       ClientBuilder builder = createClientBuilder();
-      clients.add((i % 10 == 0 ? builder : builder.listingCacheSize(0)).build());
+      clients.add((cachesListings.test(i) ? builder : builder.listingCacheSize(0)).build());
     }
     var pool = new ClientPool(clients, scheduler, () -> incrementCount("retryable_refusal_count"));
     resources.register(pool);
@@ -295,7 +313,15 @@ final class ScenarioContext implements Closeable {
   }
 
   void incrementCount(String name) {
-    counts.merge(name, 1L, Long::sum);
+    addCount(name, 1);
+  }
+
+  void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
   }
 
   Map<String, Number> getFigures() {

@@ -1,0 +1,12 @@
+package io.listguard.verification;
+
+import io.listguard.verification.scale.NightlyCommand;
+import picocli.CommandLine.Command;
+
+/** {@code listguard bench}. */
+@Command(
+    name = "bench",
+    description = "Measure a workload.",
+    synopsisSubcommandLabel = "WORKLOAD",
+    subcommands = NightlyCommand.class)
+public final class BenchCommand {}

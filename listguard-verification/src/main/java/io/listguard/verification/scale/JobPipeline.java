@@ -1,0 +1,173 @@
+package io.listguard.verification.scale;
+
+import io.listguard.client.DeleteMode;
+import io.listguard.protocol.wire.OverlayRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/** Writes, commits, offers to readers and deletes the jobs of one size, one file per call. */
+final class JobPipeline {
+  private final ScenarioContext context;
+  private final ClientPool writers;
+  private final JobParents parents;
+  private final Latencies latencies;
+  private final int fileCount;
+
+  /** Oldest first. */
+  private final List<Job> catalog = new ArrayList<>();
+
+  private final List<String> removedFilePaths = new ArrayList<>();
+  private CompletableFuture<Job> writtenJob = new CompletableFuture<>();
+  private CompletableFuture<Job> deletedJob = new CompletableFuture<>();
+  private long createCount;
+  private long deleteCount;
+
+  JobPipeline(
+      ScenarioContext context,
+      ClientPool writers,
+      JobParents parents,
+      Latencies latencies,
+      int fileCount) {
+    this.context = context;
+    this.writers = writers;
+    this.parents = parents;
+    this.latencies = latencies;
+    this.fileCount = fileCount;
+  }
+
+  CompletableFuture<Void> createNextFile() {
+    int fileIndex;
+    CompletableFuture<Job> started;
+    synchronized (this) {
+      fileIndex = (int) (createCount++ % fileCount);
+      if (fileIndex == 0) {
+        Job job = parents.createJob(fileCount);
+        writtenJob =
+            writers
+                .call(client -> client.createDirectoryAsync(job.getTemporaryPath()))
+                .thenApply(unused -> job);
+      }
+      started = writtenJob;
+    }
+    return started.thenComposeAsync(
+        job ->
+            job.files
+                .createFile(writers, job.getTemporaryPath(), fileIndex)
+                .thenCompose(
+                    unused ->
+                        job.acknowledgeCreate(fileIndex)
+                            ? commit(job)
+                            : CompletableFuture.completedFuture(null)),
+        context.getScheduler());
+  }
+
+  private CompletableFuture<Void> commit(Job job) {
+    job.state = Job.State.COMMITTING;
+    long startNanos = System.nanoTime();
+    return writers
+        .call(client -> client.renameAsync(job.getTemporaryPath(), job.getPath()))
+        .thenCompose(
+            unused -> {
+              latencies.recordSince("commit_" + fileCount, startNanos);
+              job.state = Job.State.COMMITTED;
+              synchronized (this) {
+                catalog.add(job);
+              }
+              return checkRemoved(job, job.getTemporaryPath());
+            });
+  }
+
+  /**
+   * Alternate jobs are deleted file by file, or by one recursive delete in the call for their last
+   * file.
+   */
+  synchronized CompletableFuture<Void> deleteNextFile() {
+    int fileIndex = (int) (deleteCount % fileCount);
+    boolean recursive = deleteCount / fileCount % 2 == 0;
+    if (fileIndex == 0) {
+      if (catalog.size() < 2) {
+        context.incrementCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
+        return CompletableFuture.completedFuture(null);
+      }
+      Job oldest = catalog.remove(0);
+      oldest.release();
+      deletedJob = oldest.awaitRelease().thenCompose(unused -> sampleObjectKey(oldest));
+    }
+    deleteCount++;
+    return deletedJob.thenCompose(
+        job ->
+            (recursive
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : job.files.deleteFile(writers, job.getPath(), fileIndex))
+                .thenCompose(
+                    unused ->
+                        job.acknowledgeDelete()
+                            ? deleteDirectory(job, recursive)
+                            : CompletableFuture.completedFuture(null)));
+  }
+
+  /** Estimates from one file whether the job's files had reached their natural keys. */
+  private CompletableFuture<Job> sampleObjectKey(Job job) {
+    String path =
+        job.getPath() + "/" + job.files.getName(ThreadLocalRandom.current().nextInt(fileCount));
+    return writers
+        .call(
+            client ->
+                client.sendOverlayAsync(
+                    OverlayRequest.newBuilder().setExplain(path).build(), ClientPool.CALL_TIMEOUT))
+        .thenApply(
+            response -> {
+              boolean natural = path.equals("/" + response.getExplanation().getObjectKey());
+              context.addCount(
+                  natural ? "retired_file_at_natural_key_count" : "retired_file_at_other_key_count",
+                  fileCount);
+              return job;
+            });
+  }
+
+  private CompletableFuture<Void> deleteDirectory(Job job, boolean recursive) {
+    job.state = Job.State.DELETING;
+    return writers
+        .call(
+            client ->
+                client.deleteAsync(
+                    job.getPath(), recursive ? DeleteMode.RECURSIVE : DeleteMode.EMPTY_DIRECTORY))
+        .thenCompose(
+            unused -> {
+              job.state = Job.State.DELETED;
+              context.incrementCount("deleted_directory_" + fileCount + "_count");
+              return checkRemoved(job, job.getPath());
+            });
+  }
+
+  private synchronized CompletableFuture<Void> checkRemoved(Job job, String directory) {
+    removedFilePaths.add(directory + "/" + job.files.getName(0));
+    return writers
+        .find(client -> client.listAsync(directory))
+        .thenAccept(
+            listing ->
+                ViolationException.checkAnswer(
+                    "The existence of " + directory, false, listing.isPresent()));
+  }
+
+  /** Returns the path of a file that was renamed away or deleted. */
+  synchronized String chooseRemovedPath() {
+    return removedFilePaths.get(ThreadLocalRandom.current().nextInt(removedFilePaths.size()));
+  }
+
+  /** Chooses a job by Zipf's law with exponent 1, newest first. The caller releases it. */
+  synchronized Job retainPopularJob() {
+    RandomGenerator random = ThreadLocalRandom.current();
+    int rank;
+    // Rejection sampling turns the log-uniform draw, whose weight is ln(1 + 1/rank), into 1/rank.
+    do {
+      rank = Math.min(catalog.size(), (int) Math.pow(catalog.size() + 1, random.nextDouble()));
+    } while (random.nextDouble() * rank * Math.log1p(1.0 / rank) > Math.log(2));
+    Job job = catalog.get(catalog.size() - rank);
+    job.retain();
+    return job;
+  }
+}

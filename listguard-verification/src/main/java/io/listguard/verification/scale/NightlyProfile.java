@@ -1,0 +1,47 @@
+package io.listguard.verification.scale;
+
+import io.listguard.common.ValueType;
+import java.time.Duration;
+import java.util.List;
+
+/** The default sizes of a run of the nightly cycle. */
+enum NightlyProfile {
+  FULL(40_000_000, 90, 300, 600, 5000, 6000),
+  ONE_MACHINE(5_000_000, 90, 300, 300, 5000, 6000),
+  TUNING(1_000_000, 5, 30, 60, 5000, 6000),
+  SMALL(8000, 5, 0, 30, 200, 60);
+
+  final int fileCount;
+  final Duration lag;
+  final Duration warmUp;
+  final Duration duration;
+
+  /** Of listings, and of creates, deletes and opens each. */
+  final int callsPerSecond;
+
+  final int writerCount;
+
+  NightlyProfile(
+      int fileCount,
+      int lagSeconds,
+      int warmUpSeconds,
+      int durationSeconds,
+      int callsPerSecond,
+      int writerCount) {
+    this.fileCount = fileCount;
+    this.lag = Duration.ofSeconds(lagSeconds);
+    this.warmUp = Duration.ofSeconds(warmUpSeconds);
+    this.duration = Duration.ofSeconds(durationSeconds);
+    this.callsPerSecond = callsPerSecond;
+    this.writerCount = writerCount;
+  }
+
+  List<Integer> getDirectorySizes() {
+    return this == SMALL ? List.of(5, 20, 50, 200, 500) : List.of(10, 100, 1000, 10_000, 100_000);
+  }
+
+  @Override
+  public String toString() {
+    return ValueType.formatConstant(this);
+  }
+}

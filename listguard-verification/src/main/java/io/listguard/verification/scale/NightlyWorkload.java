@@ -1,0 +1,201 @@
+package io.listguard.verification.scale;
+
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+
+/** The calls of the nightly commit-and-list cycle. Each checks its answer. */
+final class NightlyWorkload {
+  static final String SKIPPED_DELETE_COUNT = "skipped_delete_count";
+
+  /** By size class, smallest first. */
+  private static final double[] FILE_SHARES = {0.005, 0.045, 0.15, 0.3, 0.5};
+
+  private static final double[] LISTING_SHARES = {0.4, 0.35, 0.18, 0.05, 0.02};
+  private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
+
+  static final int SIZE_CLASS_COUNT = FILE_SHARES.length;
+
+  private record SizeClass(int fileCount, JobPipeline jobs, ChangingDirectory changing) {}
+
+  final Latencies latencies = new Latencies();
+  final LongAdder listedEntryCount = new LongAdder();
+  final LongAdder firstListingByteCount = new LongAdder();
+
+  private final ScenarioContext context;
+  private final ClientPool writers;
+  private final ClientPool readers;
+  private final JobParents parents = new JobParents();
+  private final List<SizeClass> sizeClasses = new ArrayList<>();
+
+  NightlyWorkload(
+      ScenarioContext context,
+      ClientPool writers,
+      ClientPool readers,
+      List<Integer> directorySizes) {
+    this.context = context;
+    this.writers = writers;
+    this.readers = readers;
+    for (int size : directorySizes) {
+      String changingPath =
+          JobParents.AUTHORITATIVE_ROOT + "/streaming/events/class-" + sizeClasses.size();
+      sizeClasses.add(
+          new SizeClass(
+              size,
+              new JobPipeline(context, writers, parents, latencies, size),
+              new ChangingDirectory(changingPath, size)));
+    }
+  }
+
+  /** Commits about {@code fileCount} files, and at least two jobs of each size. */
+  void preload(int fileCount) throws ListGuardException {
+    parents.createDirectories(context);
+    for (int index = 0; index < SIZE_CLASS_COUNT; index++) {
+      SizeClass sizeClass = sizeClasses.get(index);
+      int jobCount =
+          (int) Math.max(2, Math.round(fileCount * FILE_SHARES[index] / sizeClass.fileCount));
+      context.logProgress("committing " + jobCount + " jobs of " + sizeClass.fileCount + " files");
+      sizeClass.changing.createFiles(context, writers);
+      double rate =
+          context.runCalls(
+              jobCount * sizeClass.fileCount,
+              writers.getClientCount(),
+              unused -> sizeClass.jobs.createNextFile());
+      context.putFigure("preload_creates_per_second", rate);
+      context.addCount("preloaded_file_count", (jobCount + 1L) * sizeClass.fileCount);
+    }
+  }
+
+  private SizeClass chooseSizeClass(double[] shares) {
+    double remaining = ThreadLocalRandom.current().nextDouble();
+    int index = 0;
+    while (index < shares.length - 1 && (remaining -= shares[index]) >= 0) {
+      index++;
+    }
+    return sizeClasses.get(index);
+  }
+
+  CompletableFuture<Void> createFile() {
+    return chooseSizeClass(FILE_SHARES).jobs.createNextFile();
+  }
+
+  CompletableFuture<Void> deleteFile() {
+    return chooseSizeClass(FILE_SHARES).jobs.deleteNextFile();
+  }
+
+  CompletableFuture<Void> changeDirectory(int number) {
+    return sizeClasses.get(number % SIZE_CLASS_COUNT).changing.applyNextChange(writers);
+  }
+
+  CompletableFuture<Void> listMergedParent(int number) {
+    return parents.checkMergedListing(readers, number);
+  }
+
+  /** Lists a directory from a client with no state for it, and again a second later. */
+  CompletableFuture<Void> listTwice(long scheduledNanos) {
+    SizeClass sizeClass = chooseSizeClass(LISTING_SHARES);
+    ListingTarget target =
+        ThreadLocalRandom.current().nextInt(10) == 0
+            ? sizeClass.changing
+            : sizeClass.jobs.retainPopularJob();
+    ListGuardClient client = readers.takeNextClient();
+    client.clearListingCache(target.getPath());
+    return listOnce(client, target, "first_listing_" + sizeClass.fileCount, scheduledNanos)
+        .thenCompose(
+            unused -> {
+              long repeatNanos = System.nanoTime() + REPEAT_DELAY.toNanos();
+              return context
+                  .getScheduler()
+                  .sleep(REPEAT_DELAY)
+                  .thenCompose(
+                      elapsed ->
+                          listOnce(
+                              client,
+                              target,
+                              "repeated_listing_" + sizeClass.fileCount,
+                              repeatNanos));
+            })
+        .thenRun(
+            () -> {
+              client.clearListingCache(target.getPath());
+              target.release();
+            });
+  }
+
+  private CompletableFuture<Void> listOnce(
+      ListGuardClient client, ListingTarget target, String latencyName, long scheduledNanos) {
+    int minVersion = target.getAcknowledgedVersion();
+    return client
+        .listAsync(target.getPath())
+        .thenAcceptAsync(
+            listing -> {
+              target.checkListing(minVersion, listing);
+              latencies.recordSince(latencyName, scheduledNanos);
+              listedEntryCount.add(listing.getEntryCount());
+              firstListingByteCount.add(
+                  latencyName.startsWith("first") ? listing.getByteCount() : 0);
+            },
+            context.getScheduler());
+  }
+
+  /** One lookup in twenty is of a file that was renamed away or deleted. */
+  CompletableFuture<Void> lookUpFile(int number) {
+    if (number % 20 == 0) {
+      String path = chooseSizeClass(LISTING_SHARES).jobs.chooseRemovedPath();
+      return readers
+          .takeNextClient()
+          .existsAsync(path)
+          .thenAccept(
+              exists -> ViolationException.checkAnswer("The existence of " + path, false, exists));
+    }
+    return checkPopularFile(
+        (client, path) ->
+            client
+                .lookupAsync(path)
+                .thenApply(info -> info.isDirectory() ? -1 : (int) info.length()),
+        JobFiles::getLength);
+  }
+
+  CompletableFuture<Void> readFile() {
+    return checkPopularFile(ListGuardClient::getAsync, JobFiles::getContent);
+  }
+
+  private <T> CompletableFuture<Void> checkPopularFile(
+      BiFunction<ListGuardClient, String, CompletableFuture<T>> read,
+      BiFunction<JobFiles, Integer, T> expected) {
+    Job job = chooseSizeClass(LISTING_SHARES).jobs.retainPopularJob();
+    int fileIndex = ThreadLocalRandom.current().nextInt(job.fileCount);
+    String path = job.getPath() + "/" + job.files.getName(fileIndex);
+    return read.apply(readers.takeNextClient(), path)
+        .thenAccept(
+            actual -> {
+              ViolationException.checkAnswer(path, expected.apply(job.files, fileIndex), actual);
+              job.release();
+            });
+  }
+
+  /** Stops the writers, waits until nothing is pending, and checks the bucket and the listings. */
+  void checkConvergence() throws IOException {
+    writers.close();
+    long startNanos = System.nanoTime();
+    context.waitForEmptyBacklog("/");
+    context.putFigure("convergence_seconds", (System.nanoTime() - startNanos) / 1e9);
+    context.logProgress("comparing the bucket with the namespace");
+    parents.checkBucket(context);
+    context.runCalls(
+        1000,
+        500,
+        number ->
+            listTwice(System.nanoTime())
+                .thenCompose(unused -> lookUpFile(number * 10))
+                .thenCompose(unused -> readFile()));
+    context.runCalls(10, 10, this::listMergedParent);
+  }
+}
