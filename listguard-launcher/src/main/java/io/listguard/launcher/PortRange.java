@@ -13,8 +13,8 @@ public final class PortRange implements Closeable {
   static final int SIZE = 200;
 
   // Below the ephemeral ports, which outgoing connections could take while a process is down.
-  private static final int FIRST_PORT = 19_000;
-  private static final int RANGE_COUNT = (32_768 - FIRST_PORT) / SIZE;
+  private static final int FIRST_PORT = 3000;
+  private static final int RANGE_COUNT = 40;
 
   private final ServerSocket reservation;
 

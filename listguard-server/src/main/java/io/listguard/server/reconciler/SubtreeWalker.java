@@ -82,6 +82,7 @@ record SubtreeWalker(ReconcilerContext context) {
                 delay);
           } else {
             recorder.addSlotTask(transaction, key, delay);
+            deleteTaskFromBeforeSplit(transaction, key, slot);
           }
         };
     return changeSlots(Schema.getId(row), /* tombstones= */ false, queueTask)
@@ -92,6 +93,16 @@ record SubtreeWalker(ReconcilerContext context) {
                     transaction ->
                         recorder.addSlotTask(
                             transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO)));
+  }
+
+  /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
+  private static void deleteTaskFromBeforeSplit(Transaction transaction, SlotKey key, Slot slot) {
+    Layout layout = transaction.getLayout(key.directoryId());
+    RowAddress task = Schema.locateSlotTask(transaction, key);
+    int oldPartition = layout.rewindTo(slot.getVersion()).getPartition(key.name());
+    if (oldPartition != task.partition()) {
+      transaction.deleteRow(oldPartition, task.key());
+    }
   }
 
   private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {

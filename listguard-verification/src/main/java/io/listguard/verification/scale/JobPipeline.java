@@ -64,6 +64,16 @@ final class JobPipeline {
         context.getScheduler());
   }
 
+  /** Deletes the temporary directory of a job that has not been committed. */
+  synchronized CompletableFuture<Void> abortUnfinishedJob() {
+    return writtenJob.thenCompose(
+        job ->
+            job.state == Job.State.WRITING
+                ? writers.call(
+                    client -> client.deleteAsync(job.getTemporaryPath(), DeleteMode.RECURSIVE))
+                : CompletableFuture.completedFuture(null));
+  }
+
   private CompletableFuture<Void> commit(Job job) {
     job.state = Job.State.COMMITTING;
     long startNanos = System.nanoTime();

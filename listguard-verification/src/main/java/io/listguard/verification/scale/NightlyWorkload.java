@@ -183,6 +183,7 @@ final class NightlyWorkload {
 
   /** Stops the writers, waits until nothing is pending, and checks the bucket and the listings. */
   void checkConvergence() throws IOException {
+    sizeClasses.forEach(sizeClass -> sizeClass.jobs.abortUnfinishedJob().join());
     writers.close();
     long startNanos = System.nanoTime();
     context.waitForEmptyBacklog("/");
