@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * answer counts for a name only if the name's slot held nothing at any time from T to T1, and its
  * directory was not moved or deleted. A name whose slot was empty at T and written later existed at
  * T if and only if the first write adopted it, because a mutation adopts what the store has before
- * it changes a name.
+ * it changes a name. If the directory was imported by T1, those writes alone decide, because its
+ * backing prefix may by then hold the files of another directory.
  */
 final class MergedReader {
   /** How many listings of the maximum size may be in memory at once. */
@@ -100,7 +101,7 @@ final class MergedReader {
       var range = new KeyRange(namePrefix, "");
       return listStore(directory.getBackingPrefix(), page -> addUnindexed(directory, page))
           .thenCompose(unused -> readLaterWrites(directory, null))
-          .thenComposeAsync(writes -> replaceWrittenNames(directory, writes), scheduler)
+          .thenComposeAsync(later -> replaceWrittenNames(directory, later), scheduler)
           .thenCompose(
               unused -> scanner.openScan(directory.getId(), range, timestamp, Integer.MAX_VALUE))
           .thenCompose(scan -> scan.forEachChild(child -> children.put(child.getName(), child)))
@@ -108,9 +109,12 @@ final class MergedReader {
     }
 
     private CompletableFuture<Void> replaceWrittenNames(
-        IndexedDirectory directory, List<NamedSlot> writes) {
+        IndexedDirectory directory, DirectoryRead later) {
+      if (!later.merged()) {
+        children.clear();
+      }
       Map<String, Entry> adopted = new LinkedHashMap<>();
-      for (NamedSlot write : writes) {
+      for (NamedSlot write : later.changes()) {
         children.remove(write.getName());
         if (write.getName().startsWith(namePrefix) && isAdoption(directory, write)) {
           adopted.put(write.getName(), write.getSlot().getEntry());
@@ -170,11 +174,15 @@ final class MergedReader {
     CompletableFuture<PathContents> confirmObservation(PathContents observed, Position boundary) {
       return readLaterWrites(boundary.parent(), boundary.name())
           .thenCompose(
-              writes ->
-                  writes.isEmpty()
-                      ? CompletableFuture.completedFuture(observed)
+              later ->
+                  later.changes().isEmpty()
+                      ? CompletableFuture.completedFuture(
+                          later.merged() ? observed : new PathContents.Absent())
                       : readPath(
-                          path, followWrite(boundary, writes.get(0)), namePrefix, timestamp));
+                          path,
+                          followWrite(boundary, later.changes().get(0)),
+                          namePrefix,
+                          timestamp));
     }
 
     /** Returns the path's location at the timestamp, given the first later write of a component. */
@@ -199,15 +207,14 @@ final class MergedReader {
     }
 
     /** Takes T1 and returns the first write after T of {@code name}, or of each name if null. */
-    private CompletableFuture<List<NamedSlot>> readLaterWrites(
+    private CompletableFuture<DirectoryRead> readLaterWrites(
         IndexedDirectory directory, @Nullable String name) {
       return index
           .takeTimestamp()
           .thenCompose(later -> checkUnmoved(directory, later).thenApply(unused -> later))
           .thenCompose(
               later ->
-                  index.getDirectories().getFirstWrites(directory.getId(), name, timestamp, later))
-          .thenApply(DirectoryRead::changes);
+                  index.getDirectories().getFirstWrites(directory.getId(), name, timestamp, later));
     }
 
     private CompletableFuture<Void> checkUnmoved(IndexedDirectory directory, long later) {

@@ -56,6 +56,7 @@ final class MutationInputs {
   private final long timestamp;
   private final Map<NamespacePath, IndexedDirectory> parents = new ConcurrentHashMap<>();
   private final Map<SlotKey, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<Long, List<String>> observedNames = new ConcurrentHashMap<>();
   private final Set<Long> emptyDirectoryIds = ConcurrentHashMap.newKeySet();
 
   MutationInputs(NamespaceService namespace, Transaction transaction, long timestamp) {
@@ -156,7 +157,22 @@ final class MutationInputs {
         }
       }
     }
+    if (!unindexedNames.isEmpty()) {
+      observedNames.put(parent.getId(), unindexedNames);
+    }
     return unindexedNames;
+  }
+
+  /** Applies the observation rule for a refusal, which is logged without any conditions. */
+  CompletableFuture<Void> confirmObservations() {
+    return Futures.runAll(
+        observedNames.entrySet(),
+        observed ->
+            overlay.confirmObservation(
+                later ->
+                    index
+                        .getDirectories()
+                        .getSlots(observed.getKey(), observed.getValue(), timestamp, later)));
   }
 
   /** Adopts those of {@code names} that the store has, after which the mutation starts again. */

@@ -1,5 +1,6 @@
 package io.listguard.server.namespace;
 
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateFile;
@@ -56,16 +57,25 @@ final class MutationPlanner {
     return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
         .thenCompose(
             unused -> {
-              if (steps.get(0) instanceof MutationStep.FileCreation step) {
-                return createFile(
-                    inputs.getPosition(step.target().path()), step.request(), principal);
-              }
-              if (steps.get(0) instanceof MutationStep.DirectoryCreation step) {
-                return createDirectory(inputs.getPosition(step.target().path()));
-              }
-              deleteAndRename(steps);
-              return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
+              CompletableFuture<MutationResponse> planned =
+                  Futures.call(() -> planSteps(steps, principal));
+              return Futures.recover(
+                  planned,
+                  RequestException.class,
+                  refusal -> inputs.confirmObservations().thenCompose(confirmed -> planned));
             });
+  }
+
+  private CompletableFuture<MutationResponse> planSteps(
+      List<MutationStep> steps, String principal) {
+    if (steps.get(0) instanceof MutationStep.FileCreation step) {
+      return createFile(inputs.getPosition(step.target().path()), step.request(), principal);
+    }
+    if (steps.get(0) instanceof MutationStep.DirectoryCreation step) {
+      return createDirectory(inputs.getPosition(step.target().path()));
+    }
+    deleteAndRename(steps);
+    return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
   }
 
   private CompletableFuture<MutationResponse> createFile(

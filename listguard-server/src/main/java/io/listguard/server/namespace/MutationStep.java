@@ -11,7 +11,9 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Target;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One validated step of a mutation. Only a batch has more than one. */
 sealed interface MutationStep {
@@ -73,7 +75,28 @@ sealed interface MutationStep {
     List<MutationStep> steps = new ArrayList<>(stepCount);
     batch.getDeletesList().forEach(delete -> steps.add(parse(delete)));
     batch.getRenamesList().forEach(rename -> steps.add(parse(rename)));
+    propagateEmptinessChecks(steps);
     return steps;
+  }
+
+  /** A directory that one step moves and a later step replaces is checked at its first path. */
+  private static void propagateEmptinessChecks(List<MutationStep> steps) {
+    Set<NamespacePath> replacedPaths = new HashSet<>();
+    for (int i = steps.size() - 1; i >= 0 && steps.get(i) instanceof Move move; i--) {
+      if (replacedPaths.contains(move.destination().path())) {
+        var source =
+            new MutationInputs.Operand(
+                move.source().path(),
+                move.source().handle(),
+                /* usuallyAbsent= */ false,
+                /* needsEmptiness= */ true);
+        steps.set(i, new Move(source, move.destination(), move.overwrite()));
+        replacedPaths.add(source.path());
+      }
+      if (move.overwrite()) {
+        replacedPaths.add(move.destination().path());
+      }
+    }
   }
 
   private static MutationStep parse(CreateFile create) {

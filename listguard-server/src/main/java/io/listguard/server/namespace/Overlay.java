@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 
 /**
  * Combines the index with the store for names in merged directories.
@@ -90,7 +91,7 @@ public final class Overlay {
                   && now.boundary().toSlotKey().equals(boundary))) {
                 return CompletableFuture.completedFuture(false);
               }
-              return hasNoChanges(
+              return isMergedAndUnchanged(
                   index
                       .getDirectories()
                       .getSlots(
@@ -98,9 +99,10 @@ public final class Overlay {
             });
   }
 
-  private static CompletableFuture<Boolean> hasNoChanges(CompletableFuture<DirectoryRead> read) {
+  private static CompletableFuture<Boolean> isMergedAndUnchanged(
+      CompletableFuture<DirectoryRead> read) {
     return Futures.recover(
-        read.thenApply(result -> result.changes().isEmpty()),
+        read.thenApply(result -> result.merged() && result.changes().isEmpty()),
         RequestException.class,
         failure -> {
           if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
@@ -199,14 +201,27 @@ public final class Overlay {
                                   .allMatch(named -> named.getSlot().hasTombstone()));
                           return empty.get();
                         }))
-        .thenCompose(unused -> index.takeTimestamp())
-        .thenCompose(later -> hasNoChanges(index.getDirectories().getChanges(id, timestamp, later)))
-        .thenApply(
+        .thenCompose(
+            unused ->
+                confirmObservation(
+                    later -> index.getDirectories().getChanges(id, timestamp, later)))
+        .thenApply(unused -> empty.get());
+  }
+
+  /**
+   * Runs {@code readChanges} at a new timestamp, and fails with a {@link ConflictException} unless
+   * it finds a merged directory and no change.
+   */
+  CompletableFuture<Void> confirmObservation(
+      LongFunction<CompletableFuture<DirectoryRead>> readChanges) {
+    return index
+        .takeTimestamp()
+        .thenCompose(later -> isMergedAndUnchanged(readChanges.apply(later)))
+        .thenAccept(
             unchanged -> {
               if (!unchanged) {
                 throw new ConflictException("The directory has changed");
               }
-              return empty.get();
             });
   }
 }

@@ -89,7 +89,8 @@ public final class DirectoryReader {
 
   /**
    * Reads the changes of one name, or of all if {@code name} is null. Each has the slot that the
-   * name's first write after {@code changedSince} left.
+   * name's first write after {@code changedSince} left. A name that was first written after the
+   * directory's import is omitted.
    */
   public CompletableFuture<DirectoryRead> getFirstWrites(
       long directoryId, @Nullable String name, long changedSince, long timestamp) {

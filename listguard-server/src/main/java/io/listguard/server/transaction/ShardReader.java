@@ -111,11 +111,13 @@ final class ShardReader {
         directoryId,
         since,
         Math.min(timestamp, header.getLastChangeTimestamp()),
-        (unusedTimestamp, name, replacedSlot) -> {
+        (writeTimestamp, name, replacedSlot) -> {
           if (query.getFirstWrites() && changes.containsKey(name)) {
             overwrittenFirstWrites.putIfAbsent(name, Rows.parse(Slot.parser(), replacedSlot));
           }
-          if (!query.hasGet() || slots.containsKey(name)) {
+          if ((!query.hasGet() || slots.containsKey(name))
+              && (!query.getFirstWrites()
+                  || ShardRows.isMerged(directoryId, header, writeTimestamp - 1))) {
             changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
           }
           if (changes.size() > MAX_CHANGE_COUNT) {

@@ -1,0 +1,31 @@
+# Bugs found while building the simulation
+
+Each has a test in `RegressionTest` that fails on the code before its fix. All were suspected from reading the code; the
+simulation found the first by itself, at the 55th seed. Seed numbers change with every commit that draws a random number.
+
+## 1. A batch refused to replace an empty directory
+
+`rename /empty /via; rename /full /via` with overwrite gave `DIRECTORY_NOT_EMPTY`. Emptiness was read only for what a
+destination held before the batch. It is now also read for a source whose destination a later step replaces.
+
+## 2. A later page listed another directory's file
+
+`/old` exists in the store and is renamed to `/renamed`, which stays merged with the prefix `old/`. A paged listing takes its
+timestamp. The import finishes, the hold ends, and a new `/old/new` is copied to `old/new`. The next page still finds `/renamed`
+merged at its timestamp, lists `old/`, and returns `/renamed/new`, a file that never existed.
+
+The observation rule requires that the directory is still merged after the store's answer. Lookups checked that, and listings did not.
+Failing with `SNAPSHOT_EXPIRED` was the simpler fix, but an import would then break every long listing under it. An import adopts
+every child, so the first writes up to the import give the exact answer, and the store's is now ignored.
+
+## 3. An empty directory was reported as not empty
+
+The same omission in `Overlay.isEmpty`, with a LIST that is delayed past the import.
+
+## 4. A delete or rename got NOT_FOUND for a file that existed throughout
+
+The observation rule of a mutation is a condition of its transaction, but a refusal is logged in a new transaction with no
+conditions. A file that exists only in the store is overwritten while a delete's LIST is delayed. The LIST arrives after the old
+object is deleted and before the new one is copied. A refusal that depends on the store now checks the slots again first.
+
+The first regression test passed without the fix: a first attempt never logs a refusal. The test now ends that attempt with a split.
