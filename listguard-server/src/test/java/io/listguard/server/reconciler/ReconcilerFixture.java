@@ -20,6 +20,7 @@ import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.TestBucket;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.TransactionService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -55,7 +56,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
       Map<String, String> settings,
       Consumer<TestBucket> initializer) {
     super(seed);
-    bucket = new TestBucket(world);
+    bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
     initializer.accept(bucket);
     world.runFor(LAG);
     config =

@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.UploadLease;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.TestBucket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -4,12 +4,11 @@ import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.transaction.PeerTransport;
 import io.listguard.server.transaction.Periodic;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.TransactionConfig;
 import io.listguard.server.transaction.TransactionService;
-import io.listguard.server.transaction.proto.PeerRequest;
-import io.listguard.server.transaction.proto.PeerResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,27 +28,35 @@ public final class SimulatedCluster<S> {
   public static final int PARTITION_COUNT = 3;
   public static final Duration HISTORY_RETENTION = Duration.ofSeconds(60);
 
-  private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
-  private static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
+  public static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+  public static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
   private static final Duration FAILURE_DETECTION_TIME = Duration.ofSeconds(1);
 
   /** One run of one node. */
   public record Node<S>(SimulatedProcess process, TransactionService transactions, S services) {}
 
+  /** Builds the services of one run of a node, and starts them on {@code process}. */
+  public interface NodeFactory<S> {
+    Node<S> startNode(int nodeId, SimulatedProcess process, PeerTransport peers);
+  }
+
   private final SimulatedScheduler world;
-  private final int splitThreshold;
-  private final BiFunction<Scheduler, TransactionService, S> serviceFactory;
+  private final NodeFactory<S> nodeFactory;
   private final Map<Integer, Node<S>> nodes = new TreeMap<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
-  private double messageFaultRate;
+  private double messageLossRate;
+  private double messageDelayRate;
 
   public SimulatedCluster(
       SimulatedScheduler world,
       int splitThreshold,
       BiFunction<Scheduler, TransactionService, S> serviceFactory) {
+    this(world, createNodeFactory(splitThreshold, serviceFactory));
+  }
+
+  public SimulatedCluster(SimulatedScheduler world, NodeFactory<S> nodeFactory) {
     this.world = world;
-    this.splitThreshold = splitThreshold;
-    this.serviceFactory = serviceFactory;
+    this.nodeFactory = nodeFactory;
     for (int groupId = 0; groupId <= PARTITION_COUNT; groupId++) {
       groups.add(new SimulatedGroup(world, groupId, this::drawLatency));
     }
@@ -75,32 +83,62 @@ public final class SimulatedCluster<S> {
 
   /** Sets the probability that a message is lost, and also that it is delayed for up to 2 s. */
   public void setMessageFaultRate(double rate) {
-    messageFaultRate = rate;
+    setMessageFaultRates(rate, rate);
+  }
+
+  public void setMessageFaultRates(double lossRate, double delayRate) {
+    messageLossRate = lossRate;
+    messageDelayRate = delayRate;
   }
 
   /** Kills the node if it runs, and starts it again. Its incomplete futures never complete. */
   public void restartNode(int nodeId) {
+    var process = new SimulatedProcess(world);
     if (nodes.containsKey(nodeId)) {
       getNode(nodeId).process().kill();
+      process.inheritIsolation(getNode(nodeId).process());
     }
-    var process = new SimulatedProcess(world);
-    var config =
-        new TransactionConfig(
-            nodeId,
-            () -> NODE_IDS,
-            1,
-            PARTITION_COUNT,
-            HISTORY_RETENTION,
-            splitThreshold,
-            PARTITION_COUNT);
-    var transactions =
-        new TransactionService(
-            process,
-            config,
-            (peerId, request, timeout) -> sendRequest(process, peerId, request, timeout));
-    nodes.put(
-        nodeId, new Node<>(process, transactions, serviceFactory.apply(process, transactions)));
-    process.execute(transactions::start);
+    PeerTransport peers =
+        (peerId, request, timeout) ->
+            sendRequest(
+                process,
+                peerId,
+                process.isIsolated() || isIsolated(peerId),
+                timeout,
+                peer -> peer.transactions().handle(request));
+    nodes.put(nodeId, nodeFactory.startNode(nodeId, process, peers));
+  }
+
+  private static <S> NodeFactory<S> createNodeFactory(
+      int splitThreshold, BiFunction<Scheduler, TransactionService, S> serviceFactory) {
+    return (nodeId, process, peers) -> {
+      var config =
+          new TransactionConfig(
+              nodeId,
+              () -> NODE_IDS,
+              1,
+              PARTITION_COUNT,
+              HISTORY_RETENTION,
+              splitThreshold,
+              PARTITION_COUNT);
+      var transactions = new TransactionService(process, config, peers);
+      S services = serviceFactory.apply(process, transactions);
+      process.execute(transactions::start);
+      return new Node<>(process, transactions, services);
+    };
+  }
+
+  private boolean isIsolated(int nodeId) {
+    return nodes.containsKey(nodeId) && getNode(nodeId).process().isIsolated();
+  }
+
+  /** Runs {@code handler} on a node for a client, with the failures of a {@link PeerTransport}. */
+  public <T> CompletableFuture<T> sendClientRequest(
+      SimulatedProcess client,
+      int nodeId,
+      Duration timeout,
+      Function<Node<S>, CompletableFuture<T>> handler) {
+    return sendRequest(client, nodeId, /* partitioned= */ false, timeout, handler);
   }
 
   /** Restarts or pauses a random node, or moves the leadership of a random group. */
@@ -110,14 +148,18 @@ public final class SimulatedCluster<S> {
       case 0 -> restartNode(random.nextInt(NODE_COUNT));
       case 1 ->
           getRandomNode().process().pause(Duration.ofNanos(random.nextLong(maxPause.toNanos())));
-      default -> electLeader(groups.get(random.nextInt(groups.size())));
+      default -> moveRandomLeader();
     }
+  }
+
+  public void moveRandomLeader() {
+    electLeader(groups.get(world.getRandom().nextInt(groups.size())));
   }
 
   private void electMissingLeaders() {
     for (SimulatedGroup group : groups) {
       SimulatedProcess leader = group.getLeader();
-      if (leader == null || !leader.isRunning() || findQuorum().isEmpty()) {
+      if (leader == null || !leader.canVote() || findQuorum().isEmpty()) {
         electLeader(group);
       }
     }
@@ -126,7 +168,7 @@ public final class SimulatedCluster<S> {
 
   private List<Node<S>> findQuorum() {
     List<Node<S>> running =
-        nodes.values().stream().filter(node -> node.process().isRunning()).toList();
+        nodes.values().stream().filter(node -> node.process().canVote()).toList();
     return running.size() > NODE_COUNT / 2 ? running : List.of();
   }
 
@@ -140,21 +182,25 @@ public final class SimulatedCluster<S> {
     }
   }
 
-  private CompletableFuture<PeerResponse> sendRequest(
-      SimulatedProcess sender, int peerId, PeerRequest request, Duration timeout) {
+  private <T> CompletableFuture<T> sendRequest(
+      SimulatedProcess sender,
+      int peerId,
+      boolean partitioned,
+      Duration timeout,
+      Function<Node<S>, CompletableFuture<T>> handler) {
     Node<S> peer = getNode(peerId);
     if (peer == null || !peer.process().isAlive()) {
       return CompletableFuture.failedFuture(
           new RequestException(ErrorCode.UNAVAILABLE, "Node " + peerId + " is down"));
     }
-    var reply = new CompletableFuture<PeerResponse>();
+    var reply = new CompletableFuture<T>();
     Runnable fail =
         () ->
             reply.completeExceptionally(
                 new RequestException(
                     ErrorCode.OUTCOME_UNKNOWN, "Node " + peerId + " did not answer"));
-    boolean requestLost = drawFault();
-    boolean replyLost = drawFault();
+    boolean requestLost = partitioned || drawFault(messageLossRate);
+    boolean replyLost = drawFault(messageLossRate);
     Scheduler.Timer timer =
         sender.schedule(
             FAILURE_DETECTION_TIME,
@@ -168,8 +214,8 @@ public final class SimulatedCluster<S> {
               drawLatency(),
               () ->
                   Periodic.ignoreResult(
-                      peer.transactions()
-                          .handle(request)
+                      handler
+                          .apply(peer)
                           .thenAccept(
                               response -> {
                                 if (!replyLost) {
@@ -185,14 +231,16 @@ public final class SimulatedCluster<S> {
     return reply;
   }
 
-  private boolean drawFault() {
-    return world.getRandom().nextDouble() < messageFaultRate;
+  private boolean drawFault(double rate) {
+    return world.getRandom().nextDouble() < rate;
   }
 
   private Duration drawLatency() {
     return Duration.ofNanos(
         world
             .getRandom()
-            .nextLong(50_000, drawFault() ? 1L << world.getRandom().nextInt(22, 32) : 1_000_000));
+            .nextLong(
+                50_000,
+                drawFault(messageDelayRate) ? 1L << world.getRandom().nextInt(22, 32) : 1_000_000));
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,17 @@ public final class SimulatedGroup {
   private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
   private long termNumber;
+  private final List<Consumer<RowBatch>> commitListeners = new ArrayList<>();
 
   SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
     this.world = world;
     this.groupId = groupId;
     this.latency = latency;
+  }
+
+  /** {@code listener} gets each committed batch just before it is applied to the committed rows. */
+  public void addCommitListener(Consumer<RowBatch> listener) {
+    commitListeners.add(listener);
   }
 
   public MemoryRows getCommittedRows() {
@@ -80,6 +87,7 @@ public final class SimulatedGroup {
           () -> {
             boolean committed = current == this;
             if (committed) {
+              commitListeners.forEach(listener -> listener.accept(batch));
               committedRows.apply(batch);
             }
             process.schedule(

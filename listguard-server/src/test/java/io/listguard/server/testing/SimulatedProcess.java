@@ -7,9 +7,13 @@ import java.util.random.RandomGenerator;
 
 /** One run of a process in a simulation. Its tasks wait while it is paused and end when it dies. */
 public final class SimulatedProcess implements Scheduler {
+  public static final Duration MAX_STALL = Duration.ofSeconds(30);
+
   private final SimulatedScheduler world;
   private final long clockOffsetNanos;
   private long pauseEndNanos;
+  private long isolationEndNanos;
+  private double stallRate;
   private boolean alive = true;
 
   public SimulatedProcess(SimulatedScheduler world) {
@@ -23,6 +27,31 @@ public final class SimulatedProcess implements Scheduler {
 
   public void pause(Duration duration) {
     pauseEndNanos = Math.max(pauseEndNanos, world.nanoTime() + duration.toNanos());
+  }
+
+  /** Cuts the process off from the other nodes, but not from clients or the store. */
+  public void isolate(Duration duration) {
+    isolationEndNanos = Math.max(isolationEndNanos, world.nanoTime() + duration.toNanos());
+  }
+
+  /**
+   * Sets the probability that one task is delayed, as on a descheduled thread, while others run.
+   */
+  public void setStallRate(double rate) {
+    stallRate = rate;
+  }
+
+  /** An isolation is a fault of the network, so it outlasts a restart. */
+  void inheritIsolation(SimulatedProcess previous) {
+    isolationEndNanos = previous.isolationEndNanos;
+  }
+
+  boolean isIsolated() {
+    return world.nanoTime() < isolationEndNanos;
+  }
+
+  boolean canVote() {
+    return isRunning() && !isIsolated();
   }
 
   public boolean isAlive() {
@@ -43,7 +72,12 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    world.execute(() -> runTask(task));
+    if (stallRate > 0 && getRandom().nextDouble() < stallRate) {
+      long maxNanos = MAX_STALL.toNanos() >> (5 * getRandom().nextInt(3));
+      schedule(Duration.ofNanos(getRandom().nextLong(maxNanos)), task);
+    } else {
+      world.execute(() -> runTask(task));
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.listguard.verification.history;
 
+import java.util.List;
+
 /** What a client asked for. Paths are absolute and normalized. */
 public sealed interface Call {
   String path();
@@ -15,6 +17,14 @@ public sealed interface Call {
   record Rename(String path, String destination, boolean overwrite) implements Mutation {}
 
   record Delete(String path, boolean recursive) implements Mutation {}
+
+  /** Deletes, and then renames, as one step. None of their paths may be under another. */
+  record AtomicBatch(List<Mutation> steps) implements Mutation {
+    @Override
+    public String path() {
+      return steps.get(0).path();
+    }
+  }
 
   record Lookup(String path) implements Call {}
 

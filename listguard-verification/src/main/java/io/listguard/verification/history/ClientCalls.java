@@ -1,5 +1,6 @@
 package io.listguard.verification.history;
 
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
@@ -18,8 +19,13 @@ public final class ClientCalls {
 
   /** The future fails only if the client throws something other than {@link ListGuardException}. */
   public static CompletableFuture<Result> executeCall(ListGuardClient client, Call call) {
+    return recoverFailure(sendCall(client, call));
+  }
+
+  /** Turns a {@link ListGuardException} of {@code result} into a result. */
+  public static CompletableFuture<Result> recoverFailure(CompletableFuture<Result> result) {
     return Futures.recover(
-        sendCall(client, call),
+        result,
         ListGuardException.class,
         failure -> CompletableFuture.completedFuture(convertFailure(failure)));
   }
@@ -45,15 +51,24 @@ public final class ClientCalls {
       CreateOptions options = put.overwrite() ? CreateOptions.OVERWRITE : CreateOptions.EXCLUSIVE;
       return client.putAsync(put.path(), put.content().toBytes(), options);
     }
-    if (mutation instanceof Call.Rename rename) {
-      return client.renameAsync(rename.path(), rename.destination(), rename.overwrite());
+    if (mutation instanceof Call.CreateDirectory) {
+      return client.createDirectoryAsync(mutation.path());
     }
-    if (mutation instanceof Call.Delete delete) {
-      return client.deleteAsync(
+    var batch = new Batch();
+    addToBatch(mutation, batch);
+    return client.applyAsync(batch);
+  }
+
+  private static void addToBatch(Call.Mutation mutation, Batch batch) {
+    if (mutation instanceof Call.Rename rename) {
+      batch.rename(rename.path(), rename.destination(), rename.overwrite());
+    } else if (mutation instanceof Call.Delete delete) {
+      batch.delete(
           delete.path(),
           delete.recursive() ? DeleteMode.RECURSIVE : DeleteMode.FILE_OR_EMPTY_DIRECTORY);
+    } else {
+      ((Call.AtomicBatch) mutation).steps().forEach(step -> addToBatch(step, batch));
     }
-    return client.createDirectoryAsync(mutation.path());
   }
 
   private static Result convertInfo(FileInfo info) {
@@ -62,7 +77,7 @@ public final class ClientCalls {
         : new Result.FoundFile(info.length(), info.etag());
   }
 
-  private static Result convertListing(Listing listing) {
+  public static Result convertListing(Listing listing) {
     return listing.isFile()
         ? new Result.Rejected(ErrorCode.NOT_A_DIRECTORY)
         : new Result.Listed(

@@ -31,6 +31,9 @@ final class NamespaceModel {
 
   /** Returns the errors that {@code call} may get now. It must succeed if there are none. */
   Set<ErrorCode> findErrors(Call call) {
+    if (call instanceof Call.AtomicBatch batch) {
+      return findBatchErrors(batch);
+    }
     Set<ErrorCode> errors = EnumSet.noneOf(ErrorCode.class);
     String path = call.path();
     addParentErrors(path, errors);
@@ -57,6 +60,19 @@ final class NamespaceModel {
     return errors;
   }
 
+  private Set<ErrorCode> findBatchErrors(Call.AtomicBatch batch) {
+    Set<ErrorCode> errors = EnumSet.noneOf(ErrorCode.class);
+    int savepoint = tree.getSavepoint();
+    for (Call.Mutation step : batch.steps()) {
+      errors.addAll(findErrors(step));
+      if (errors.isEmpty()) {
+        applyMutation(step);
+      }
+    }
+    tree.rollBackTo(savepoint);
+    return errors;
+  }
+
   /** Runs {@code call} and returns one of its correct results. */
   Result executeCall(Call call) {
     Set<ErrorCode> errors = findErrors(call);
@@ -79,6 +95,8 @@ final class NamespaceModel {
   private void applyMutation(Call.Mutation mutation) {
     if (mutation instanceof Call.Put put) {
       tree.setEntry(put.path(), put.content());
+    } else if (mutation instanceof Call.AtomicBatch batch) {
+      batch.steps().forEach(this::applyMutation);
     } else if (mutation instanceof Call.CreateDirectory) {
       tree.setEntry(toDirectoryKey(mutation.path()), ModelTree.DIRECTORY);
     } else if (mutation instanceof Call.Rename rename) {

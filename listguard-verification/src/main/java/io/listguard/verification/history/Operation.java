@@ -8,6 +8,10 @@ public record Operation(int clientId, long startNanos, long endNanos, Call call,
   /** The {@code clientId} of an operation that only describes the initial state. */
   static final int NO_CLIENT = -1;
 
+  public Operation withResult(Result newResult) {
+    return new Operation(clientId, startNanos, endNanos, call, newResult);
+  }
+
   public boolean wasSent() {
     return clientId != NO_CLIENT;
   }

@@ -1,5 +1,6 @@
 package io.listguard.verification.history;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,32 @@ public final class RandomCalls {
     };
   }
 
+  /** Returns a batch on three paths, which may swap two of them. */
+  public Call.AtomicBatch generateBatch(RandomGenerator random) {
+    List<String> paths = new ArrayList<>();
+    while (paths.size() < 3) {
+      String path = generatePath(random);
+      if (paths.stream().noneMatch(other -> isAtOrUnder(path, other) || isAtOrUnder(other, path))) {
+        paths.add(path);
+      }
+    }
+    var first = new Call.Rename(paths.get(0), paths.get(1), random.nextBoolean());
+    var refill = new Call.Rename(paths.get(2), paths.get(0), false);
+    return new Call.AtomicBatch(
+        switch (random.nextInt(6)) {
+          case 0 ->
+              List.of(
+                  new Call.Delete(paths.get(random.nextInt(1, 3)), random.nextBoolean()), first);
+          case 1 -> List.of(first, new Call.Rename(paths.get(2), paths.get(1), true));
+          case 2 -> List.of(first, refill);
+          default -> List.of(first, refill, new Call.Rename(paths.get(1), paths.get(2), false));
+        });
+  }
+
+  private static boolean isAtOrUnder(String path, String ancestor) {
+    return (path + "/").startsWith(ancestor + "/");
+  }
+
   public Call generateQuery(RandomGenerator random) {
     String path = generatePath(random);
     String parent = path.substring(0, Math.max(1, path.lastIndexOf('/')));
@@ -47,13 +74,13 @@ public final class RandomCalls {
 
   private Call.Rename generateRename(String source, RandomGenerator random) {
     String destination = generatePath(random);
-    while ((destination + "/").startsWith(source + "/")) {
+    while (isAtOrUnder(destination, source)) {
       destination = generatePath(random);
     }
     return new Call.Rename(source, destination, random.nextBoolean());
   }
 
-  private String generatePath(RandomGenerator random) {
+  public String generatePath(RandomGenerator random) {
     var path = new StringBuilder(directoryKey).append(NAMES.get(random.nextInt(NAMES.size())));
     for (int depth = 1; depth < 3 && random.nextInt(depth + 1) == 0; depth++) {
       path.append('/').append(NAMES.get(random.nextInt(2)));

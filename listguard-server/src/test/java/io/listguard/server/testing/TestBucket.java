@@ -1,4 +1,4 @@
-package io.listguard.server.reconciler;
+package io.listguard.server.testing;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,6 +8,7 @@ import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.common.Units;
 import io.listguard.common.ValueType;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
@@ -15,6 +16,8 @@ import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.InMemoryObjectStore;
 import io.listguard.simulator.LagMode;
+import io.listguard.simulator.LoggedRequest;
+import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -25,30 +28,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The simulated store as a test sees it: blocking writes, faults, and contents without lag. */
-final class TestBucket {
+public final class TestBucket {
   private static final int MAX_REQUEST_DELAY_MILLIS = 40_000;
 
   private final SimulatedScheduler world;
   private final InMemoryObjectStore store;
   private final Map<String, String> contentsByEtag = new HashMap<>();
+  private final Map<String, Duration> listingDelays = new HashMap<>();
   private boolean faulty;
+  private double delayRate;
   private boolean boundViolated;
 
-  TestBucket(SimulatedScheduler world) {
+  public TestBucket(
+      SimulatedScheduler world,
+      Duration lag,
+      Duration longestRequest,
+      Consumer<LoggedRequest> log) {
     this.world = world;
     Settings settings =
-        SimulatorSettings.withLag(Settings.DEFAULTS, ReconcilerFixture.LAG)
-            .with(
-                SimulatorSettings.LATE_REQUEST_DELAY,
-                Units.formatDuration(ReconcilerFixture.LONGEST_REQUEST));
-    store = new InMemoryObjectStore(world, settings, request -> {});
+        SimulatorSettings.withLag(Settings.DEFAULTS, lag)
+            .with(SimulatorSettings.LATE_REQUEST_DELAY, Units.formatDuration(longestRequest));
+    store = new InMemoryObjectStore(world, settings, log);
   }
 
   /** Returns the store as the process with {@code scheduler} reaches it. */
-  ObjectStore connect(Scheduler scheduler) {
+  public ObjectStore connect(Scheduler scheduler) {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
@@ -60,9 +68,44 @@ final class TestBucket {
               .sleep(
                   Duration.ofMillis(
                       delayed ? world.getRandom().nextInt(MAX_REQUEST_DELAY_MILLIS) : 0))
+              .thenCompose(this::delayRandomly)
+              .thenCompose(unused -> applyListingDelay(method, arguments))
               .thenCompose(unused -> invokeStore(method, arguments))
+              .thenCompose(this::delayRandomly)
               .whenCompleteAsync((value, failure) -> {}, scheduler);
         });
+  }
+
+  /** Sets the probability that any request, and also that any reply, is delayed. */
+  public void setDelayRate(double rate) {
+    delayRate = rate;
+  }
+
+  /** Delays the next LIST of exactly {@code prefix} on its way to the store. */
+  public void delayNextListing(String prefix, Duration delay) {
+    listingDelays.put(prefix, delay);
+  }
+
+  private CompletableFuture<Void> applyListingDelay(Method method, Object[] arguments) {
+    Duration delay =
+        method.getName().equals("listObjects")
+            ? listingDelays.remove(((ListRequest) arguments[0]).prefix())
+            : null;
+    return delay == null ? CompletableFuture.completedFuture(null) : world.sleep(delay);
+  }
+
+  public SimulatorControl getControl() {
+    return store.getControl();
+  }
+
+  private <T> CompletableFuture<T> delayRandomly(T value) {
+    if (delayRate == 0 || world.getRandom().nextDouble() >= delayRate) {
+      return CompletableFuture.completedFuture(value);
+    }
+    int maxMillis = MAX_REQUEST_DELAY_MILLIS >> (4 * world.getRandom().nextInt(3));
+    return world
+        .sleep(Duration.ofMillis(world.getRandom().nextInt(maxMillis)))
+        .thenApply(unused -> value);
   }
 
   private CompletableFuture<?> invokeStore(Method method, Object[] arguments) {
@@ -74,17 +117,17 @@ final class TestBucket {
   }
 
   @CanIgnoreReturnValue
-  <T> T awaitRequest(Function<ObjectStore, CompletableFuture<T>> request) {
+  public <T> T awaitRequest(Function<ObjectStore, CompletableFuture<T>> request) {
     return world.await(request.apply(new RetryingObjectStore(store, world, Duration.ofMinutes(1))));
   }
 
   @CanIgnoreReturnValue
-  String putObject(String key, String content) {
+  public String putObject(String key, String content) {
     return putObject(key, content, ObjectMetadata.EMPTY);
   }
 
   @CanIgnoreReturnValue
-  String putObject(String key, String content, ObjectMetadata metadata) {
+  public String putObject(String key, String content, ObjectMetadata metadata) {
     String etag =
         awaitRequest(
             bucket ->
@@ -93,11 +136,11 @@ final class TestBucket {
     return etag;
   }
 
-  void deleteObject(String key) {
+  public void deleteObject(String key) {
     awaitRequest(bucket -> bucket.deleteObject(key, null));
   }
 
-  Map<String, String> getContents() {
+  public Map<String, String> getContents() {
     Map<String, String> contents = new TreeMap<>();
     for (ObjectSummary object : store.getControl().listTruth("")) {
       contents.put(
@@ -116,11 +159,11 @@ final class TestBucket {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
-  long getRequestCount(S3Operation operation) {
+  public long getRequestCount(S3Operation operation) {
     return store.getControl().getRequestCounts().getOrDefault(operation.name(), 0L);
   }
 
-  void setFaulty(boolean enabled) {
+  public void setFaulty(boolean enabled) {
     faulty = enabled;
     for (Setting<Double> rate :
         List.of(
@@ -133,7 +176,7 @@ final class TestBucket {
     }
   }
 
-  void setBoundViolated(boolean violated) {
+  public void setBoundViolated(boolean violated) {
     boundViolated = violated;
     LagMode mode = violated ? LagMode.PAST_BOUND : LagMode.RANDOM;
     store
@@ -141,7 +184,7 @@ final class TestBucket {
         .configure(Map.of(SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(mode)));
   }
 
-  boolean isBoundViolated() {
+  public boolean isBoundViolated() {
     return boundViolated;
   }
 }

@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Removes each safety rule of rules.txt in turn, and prints how soon the simulation fails.
+
+Run "bin/simulate --build" first. A patched class is compiled into a temporary directory that
+precedes the product on the class path, so the checkout is not modified.
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = ROOT / "listguard-verification/target/simulation"
+CLASS_PATH = f"{BUILD}/test-classes:{BUILD}/classes:{BUILD}/*"
+
+
+@dataclass
+class Rule:
+    name: str
+    title: str
+    patched_sources: dict[str, str]
+
+
+def read_source(class_name: str) -> str:
+    (path,) = (
+        path
+        for module in ("listguard-server", "listguard-client")
+        for path in (ROOT / module / "src/main/java").rglob(f"{class_name}.java")
+    )
+    return path.read_text()
+
+
+def parse_rules(selected_names: list[str]) -> list[Rule]:
+    text = Path(__file__).with_name("rules.txt").read_text()
+    sections = {
+        name: (title, body)
+        for name, title, body in re.findall(r"^\[(.+?)\] (.+)\n((?:.+\n)+)", text, re.M)
+    }
+    rules = []
+    for name in selected_names or sections:
+        title, body = sections[name]
+        sources = {}
+        for class_name, old, new in re.findall(r"@ (.+)\n- (.+)\n\+(.*)", body):
+            pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", old)))
+            parts = re.split(pattern, sources.get(class_name) or read_source(class_name))
+            if len(parts) != 2:
+                raise SystemExit(f"{name}: {class_name} has {len(parts) - 1} matches of: {old}")
+            sources[class_name] = new.join(parts)
+        rules.append(Rule(name, title, sources))
+    return rules
+
+
+def run_without_rule(rule: Rule, seed_count: int) -> str:
+    """Returns the rule's row of the Markdown table."""
+    with tempfile.TemporaryDirectory() as directory:
+        for class_name, source in rule.patched_sources.items():
+            Path(directory, f"{class_name}.java").write_text(source)
+        subprocess.run(
+            ["javac", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-cp", CLASS_PATH]
+            + ["-d", directory, *Path(directory).glob("*.java")],
+            check=True,
+        )
+        run = subprocess.run(
+            ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"]
+            + ["-Dorg.slf4j.simpleLogger.log.io.listguard=off", "-cp", f"{directory}:{CLASS_PATH}"]
+            + ["io.listguard.verification.simulation.SimulationRunner"]
+            + ["--threads=1", "--max-failures=1", "0", str(seed_count)],
+            capture_output=True,
+            text=True,
+        )
+    if failure := re.search(r"Seed (\d+) failed: (\w+)", run.stdout):
+        result = f"{int(failure[1]) + 1} | `{failure[2]}`"
+    elif run.returncode == 0:
+        result = f"over {seed_count} | none"
+    else:
+        result = f"unknown | exit code {run.returncode}: {(run.stderr + run.stdout)[:100]!r}"
+    return f"| `{rule.name}` | {rule.title} | {result} |"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rules", nargs="*", help="names in rules.txt; by default all")
+    parser.add_argument("--seeds", type=int, default=1000, help="the most seeds for one rule")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent rules")
+    arguments = parser.parse_args()
+    rules = parse_rules(arguments.rules)
+    print("| name | removed rule | seeds | violation |\n| --- | --- | --- | --- |")
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        rows = [executor.submit(run_without_rule, rule, arguments.seeds) for rule in rules]
+        for row in as_completed(rows):
+            print(row.result(), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,82 @@
+package io.listguard.verification.simulation;
+
+import io.listguard.common.Settings;
+import io.listguard.server.NodeSettings;
+import io.listguard.simulator.LagMode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** What one seed varies. Each kind of fault is off in many runs, so that it cannot mask another. */
+record Parameters(
+    Profile profile,
+    LagMode lagMode,
+    Duration lag,
+    Duration longestRequest,
+    int splitThreshold,
+    int copyDelayPercent,
+    int clientCount,
+    int roundCount,
+    int maxCallsPerRound,
+    int mutationPercent,
+    int importPercent,
+    Duration maxRoundGap,
+    int faultPercent,
+    double messageLossRate,
+    double messageDelayRate,
+    double stallRate,
+    double storeDelayRate,
+    boolean storeErrors) {
+  enum Profile {
+    /** The store keeps its bounds, and directories start merged. */
+    MERGED,
+    /** After an import, another producer writes objects, which must stay hidden and intact. */
+    FOREIGN_OBJECTS,
+    /**
+     * After an import, the store lags for up to five times its bound. G3 and G8 are not checked.
+     */
+    LAG_PAST_BOUND
+  }
+
+  static Parameters drawParameters(RandomGenerator random) {
+    Profile profile =
+        random.nextInt(4) > 0
+            ? Profile.MERGED
+            : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
+    return new Parameters(
+        profile,
+        drawOne(random, LagMode.RANDOM, LagMode.WORST_CASE),
+        /* lag= */ Duration.ofSeconds(drawOne(random, 4, 8, 12)),
+        /* longestRequest= */ Duration.ofSeconds(drawOne(random, 1, 1, 8)),
+        /* splitThreshold= */ drawOne(random, 1, 2, 100),
+        /* copyDelayPercent= */ drawOne(random, 0, 100),
+        /* clientCount= */ random.nextInt(2, 6),
+        /* roundCount= */ random.nextInt(6, 20),
+        /* maxCallsPerRound= */ drawOne(random, 2, 6, 16),
+        /* mutationPercent= */ drawOne(random, 15, 40, 70),
+        /* importPercent= */ profile == Profile.MERGED ? drawOne(random, 0, 0, 4) : 0,
+        /* maxRoundGap= */ Duration.ofSeconds(drawOne(random, 2, 10, 30)),
+        /* faultPercent= */ drawOne(random, 0, 30, 60),
+        /* messageLossRate= */ drawOne(random, 0.0, 0.001, 0.01),
+        /* messageDelayRate= */ drawOne(random, 0.0, 0.01, 0.05),
+        /* stallRate= */ drawOne(random, 0.0, 0.0002, 0.002),
+        /* storeDelayRate= */ drawOne(random, 0.0, 0.03, 0.2),
+        /* storeErrors= */ random.nextBoolean());
+  }
+
+  Settings toNodeSettings() {
+    return Settings.of(
+            "simulation", Map.of("reconciler.copy-delay-percent", String.valueOf(copyDelayPercent)))
+        .with(NodeSettings.SPLIT_THRESHOLD, String.valueOf(splitThreshold));
+  }
+
+  @SafeVarargs
+  static <T> T drawOne(RandomGenerator random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  /** Returns a duration below a random one of {@code limitsMillis}. */
+  static Duration drawDuration(RandomGenerator random, Integer... limitsMillis) {
+    return Duration.ofNanos(random.nextLong(drawOne(random, limitsMillis) * 1_000_000L));
+  }
+}

@@ -1,0 +1,114 @@
+package io.listguard.verification.simulation;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.s3api.S3Operation;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.testing.MemoryRows;
+import io.listguard.server.testing.SimulatedGroup;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.proto.ShardHeader;
+import io.listguard.server.transaction.proto.Slot;
+import io.listguard.simulator.LoggedRequest;
+import io.listguard.verification.history.PruningChecker;
+import io.listguard.verification.history.Violation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Checks G3 at the commit of each prune in the root or in a merged directory. The keys that such a
+ * tombstone hides do not depend on concurrent renames.
+ */
+final class PruningMonitor {
+  private final Duration lag;
+  private final List<LoggedRequest> requests;
+  private final SimulatedScheduler world;
+  private final Map<Long, String> backingPrefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
+  private final List<Violation> violations = new ArrayList<>();
+  private final Predicate<String> isForeignKey;
+  private int pruneCount;
+
+  /**
+   * {@code requests} is the store's growing request log. A foreign object is deleted without a
+   * claim, so nothing can wait out its lag.
+   */
+  PruningMonitor(
+      Deployment deployment,
+      Duration lag,
+      List<LoggedRequest> requests,
+      Predicate<String> isForeignKey) {
+    this.isForeignKey = isForeignKey;
+    this.lag = lag;
+    this.requests = requests;
+    world = deployment.world;
+    for (SimulatedGroup group : deployment.cluster.getGroups()) {
+      group.addCommitListener(batch -> inspectBatch(group.getCommittedRows(), batch));
+    }
+  }
+
+  List<Violation> getViolations() {
+    return violations;
+  }
+
+  int getPruneCount() {
+    return pruneCount;
+  }
+
+  private void inspectBatch(MemoryRows before, RowBatch batch) {
+    for (RowBatch.Write write : batch.getWrites()) {
+      if (write instanceof RowBatch.Put put && Table.ENTRY.contains(put.key())) {
+        DirectoryEntry directory = Rows.parse(Slot.parser(), put.value()).getEntry().getDirectory();
+        backingPrefixes.put(directory.getDirectoryId(), directory.getBackingPrefix());
+      } else if (write instanceof RowBatch.Delete delete
+          && Table.TOMBSTONE.contains(delete.key())) {
+        long directoryId = Rows.getNumber(delete.key(), 0);
+        String name = Rows.getText(delete.key(), 1);
+        if (DirectoryIds.isBacked(directoryId)
+            && isCheckedPrune(before, batch, directoryId, name)) {
+          checkPrune(backingPrefixes.get(directoryId) + name);
+        }
+      }
+    }
+  }
+
+  /** A tombstone's row is also deleted when an entry replaces it, and when a split moves it. */
+  private static boolean isCheckedPrune(
+      MemoryRows before, RowBatch batch, long directoryId, String name) {
+    var written = new MemoryRows();
+    written.apply(batch);
+    ByteString headerKey = Table.SHARD_HEADER.newKey().add(directoryId).build();
+    ShardHeader header = Rows.parse(ShardHeader.parser(), written.get(headerKey));
+    return Stream.of(Table.ENTRY, Table.TOMBSTONE)
+            .allMatch(
+                table -> written.get(table.newKey().add(directoryId).add(name).build()) == null)
+        && header.getSplitTimestamp()
+            == Rows.parse(ShardHeader.parser(), before.get(headerKey)).getSplitTimestamp()
+        && (directoryId == DirectoryIds.ROOT || header.getImportTimestamp() == 0);
+  }
+
+  private void checkPrune(String key) {
+    Instant now = Instant.ofEpochMilli(world.currentTimeMillis());
+    List<PruningChecker.Prune> hiddenObjects =
+        requests.stream()
+            .filter(
+                request ->
+                    request.operation() == S3Operation.PUT
+                        && (request.key() + "/").startsWith(key + "/"))
+            .filter(request -> !isForeignKey.test(request.key()))
+            .map(request -> new PruningChecker.Prune(request.key(), now))
+            .toList();
+    var checker = new PruningChecker(hiddenObjects);
+    requests.forEach(checker::addRequest);
+    violations.addAll(checker.findViolations(lag));
+    pruneCount++;
+  }
+}

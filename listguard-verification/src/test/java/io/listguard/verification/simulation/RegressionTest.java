@@ -1,0 +1,106 @@
+package io.listguard.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.Batch;
+import io.listguard.client.CreateOptions;
+import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Settings;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.server.NodeSettings;
+import io.listguard.server.testing.TestBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The shortest scenario of each bug in journal/101-simulation-bugs.md. */
+class RegressionTest {
+  private static final Duration LAG = Duration.ofSeconds(2);
+  private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+
+  private final SimulatedScheduler world = new SimulatedScheduler(0);
+  private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final Deployment deployment =
+      new Deployment(
+          world,
+          bucket,
+          LAG,
+          LONGEST_REQUEST,
+          Settings.DEFAULTS.with(NodeSettings.SPLIT_THRESHOLD, "1"));
+  private final ListGuardClient client =
+      deployment.startClient(0, /* singleNode= */ true, Duration.ofMinutes(1)).api();
+
+  @Test
+  void batchReplacesAnEmptyDirectoryThatAnEarlierStepMoved() {
+    world.await(client.createDirectoryAsync("/empty"));
+    world.await(client.createDirectoriesAsync("/full/child"));
+
+    world.await(
+        client.applyAsync(
+            new Batch()
+                .rename("/empty", "/via", false)
+                .rename("/via", "/target", false)
+                .rename("/full", "/target", true)));
+
+    assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("target/", "target/child/");
+  }
+
+  @Test
+  void laterPageDoesNotShowNewObjectsAtTheBackingPrefixOfARenamedDirectory() {
+    bucket.putObject("old/file", "content");
+    world.runFor(LAG);
+    world.await(client.createDirectoryAsync("/first"));
+    world.await(client.renameAsync("/old", "/renamed"));
+    ListOptions options = ListOptions.RECURSIVE.withPageSize(1);
+    String token = world.await(client.listPageAsync("/", options)).getContinuationToken();
+
+    world.await(client.putAsync("/old/new", new byte[1], CreateOptions.EXCLUSIVE.withParents()));
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(bucket.getControl().listTruth("old/new")).hasSize(1);
+    assertThat(listKeys(options.withContinuationToken(token)))
+        .containsExactly("renamed/", "renamed/file");
+  }
+
+  @Test
+  void slowDeleteFindsAFileThatWasOverwrittenMeanwhile() {
+    bucket.putObject("file", "content");
+    world.runFor(LAG);
+    bucket.delayNextListing("file", Duration.ofSeconds(1));
+    CompletableFuture<Void> deletion = client.deleteAsync("/file", DeleteMode.FILE);
+    world.runFor(Duration.ofMillis(500));
+    // A split ends the first attempt, which never logs a refusal.
+    world.await(client.createDirectoryAsync("/a"));
+    world.await(client.createDirectoryAsync("/b"));
+    // This LIST arrives after the old object is deleted, and before the new one is copied.
+    bucket.delayNextListing("file", Duration.ofSeconds(8));
+    world.runFor(Duration.ofSeconds(1));
+
+    world.await(client.putAsync("/file", new byte[1], CreateOptions.OVERWRITE));
+    world.await(deletion);
+
+    assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("a/", "b/");
+  }
+
+  @Test
+  void slowEmptinessCheckIgnoresNewObjectsAtTheBackingPrefix() {
+    bucket.putObject("old/", "");
+    world.runFor(LAG);
+    world.await(client.renameAsync("/old", "/renamed"));
+    bucket.delayNextListing("old/", Duration.ofSeconds(30));
+    CompletableFuture<Void> deletion = client.deleteAsync("/renamed", DeleteMode.EMPTY_DIRECTORY);
+
+    world.await(client.putAsync("/old/new", new byte[1], CreateOptions.EXCLUSIVE.withParents()));
+    world.await(deletion);
+
+    assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("old/", "old/new");
+  }
+
+  private List<String> listKeys(ListOptions options) {
+    return world.await(client.listAsync("/", options)).stream().map(ListingEntry::toKey).toList();
+  }
+}

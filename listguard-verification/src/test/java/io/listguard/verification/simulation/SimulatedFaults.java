@@ -1,0 +1,119 @@
+package io.listguard.verification.simulation;
+
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.SimulatedProcess;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.verification.history.AvailabilityChecker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Injects the faults of one run, and records when they rule out a quorum. */
+final class SimulatedFaults {
+  private enum Kind {
+    MOVE_LEADER,
+    RESTART_NODE,
+    RESTART_ALL_NODES,
+    PAUSE_NODE,
+    ISOLATE_NODE,
+    ISOLATE_ALL_NODES,
+    RESTART_CLIENT,
+    PAUSE_CLIENT
+  }
+
+  private final SimulatedScheduler world;
+  private final SimulatedCluster<?> cluster;
+  private final TestBucket bucket;
+  private final SimulatedWorkload workload;
+  private final Parameters parameters;
+  private final RandomGenerator random;
+  private final List<AvailabilityChecker.Outage> outages = new ArrayList<>();
+  private final List<String> events = new ArrayList<>();
+  private long lastEndNanos;
+
+  SimulatedFaults(Deployment deployment, SimulatedWorkload workload, Parameters parameters) {
+    world = deployment.world;
+    cluster = deployment.cluster;
+    bucket = deployment.bucket;
+    random = world.getRandom();
+    this.workload = workload;
+    this.parameters = parameters;
+  }
+
+  List<AvailabilityChecker.Outage> getOutages() {
+    return outages;
+  }
+
+  List<String> getEvents() {
+    return events;
+  }
+
+  /** Runs one round, with most of its faults while the round's first calls are in flight. */
+  void runRound() {
+    cluster.setMessageFaultRates(parameters.messageLossRate(), parameters.messageDelayRate());
+    bucket.setFaulty(parameters.storeErrors());
+    bucket.setDelayRate(parameters.storeDelayRate());
+    forEachNode(node -> node.setStallRate(parameters.stallRate()));
+    while (random.nextInt(100) < parameters.faultPercent()) {
+      world.runFor(Parameters.drawDuration(random, 10, 50, 2000));
+      injectFault(
+          random.nextBoolean() ? Kind.MOVE_LEADER : Parameters.drawOne(random, Kind.values()));
+    }
+    world.runFor(Duration.ofNanos(random.nextLong(parameters.maxRoundGap().toNanos())));
+  }
+
+  private void injectFault(Kind kind) {
+    int nodeId = random.nextInt(SimulatedCluster.NODE_COUNT);
+    Duration duration =
+        switch (kind) {
+          // The longest of these outlast the history retention.
+          case PAUSE_NODE, ISOLATE_NODE, PAUSE_CLIENT ->
+              Parameters.drawDuration(random, 100, 3000, 40_000, 150_000);
+          case ISOLATE_ALL_NODES -> Parameters.drawDuration(random, 10_000);
+          default -> Duration.ZERO;
+        };
+    long endNanos = world.nanoTime() + duration.toNanos();
+    lastEndNanos = Math.max(lastEndNanos, endNanos);
+    events.add(
+        world.nanoTime()
+            + ".."
+            + endNanos
+            + " "
+            + kind
+            + (kind.name().endsWith("_NODE") ? " " + nodeId : ""));
+    switch (kind) {
+      case MOVE_LEADER -> cluster.moveRandomLeader();
+      case RESTART_NODE -> cluster.restartNode(nodeId);
+      case RESTART_ALL_NODES -> SimulatedCluster.NODE_IDS.forEach(cluster::restartNode);
+      case PAUSE_NODE -> cluster.getNode(nodeId).process().pause(duration);
+      case ISOLATE_NODE -> cluster.getNode(nodeId).process().isolate(duration);
+      case ISOLATE_ALL_NODES -> {
+        forEachNode(node -> node.isolate(duration));
+        // A simulated group commits until the next election round finds that it has no quorum.
+        outages.add(
+            new AvailabilityChecker.Outage(
+                world.nanoTime() + SimulatedCluster.ELECTION_INTERVAL.toNanos(), endNanos));
+      }
+      case RESTART_CLIENT -> workload.restartRandomClient();
+      case PAUSE_CLIENT -> workload.pauseRandomClient(duration);
+    }
+  }
+
+  /** Injects no more faults, and runs until every pause and stall has ended. */
+  void endFaults() {
+    cluster.setMessageFaultRate(0);
+    bucket.setFaulty(false);
+    bucket.setDelayRate(0);
+    forEachNode(node -> node.setStallRate(0));
+    world.runFor(
+        Duration.ofNanos(
+            Math.max(lastEndNanos - world.nanoTime(), SimulatedProcess.MAX_STALL.toNanos())));
+  }
+
+  private void forEachNode(Consumer<SimulatedProcess> action) {
+    SimulatedCluster.NODE_IDS.forEach(nodeId -> action.accept(cluster.getNode(nodeId).process()));
+  }
+}

@@ -1,0 +1,238 @@
+package io.listguard.verification.simulation;
+
+import com.google.common.base.Preconditions;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.common.ValueType;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.server.transaction.Table;
+import io.listguard.simulator.LoggedRequest;
+import io.listguard.simulator.SimulatorSettings;
+import io.listguard.verification.history.AvailabilityChecker;
+import io.listguard.verification.history.BucketChecker;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.ClientCalls;
+import io.listguard.verification.history.History;
+import io.listguard.verification.history.LinearizabilityChecker;
+import io.listguard.verification.history.ListedEntry;
+import io.listguard.verification.history.Operation;
+import io.listguard.verification.history.RandomCalls;
+import io.listguard.verification.history.Result;
+import io.listguard.verification.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One run: load under faults, then recovery, then the checks of G1 to G8. The seed decides all. */
+final class Simulation {
+  /**
+   * The result of one run.
+   *
+   * @param counts how much the run exercised
+   * @param trace the parameters, faults, calls and store requests, one per {@code toString}
+   */
+  record Report(
+      long seed, List<Violation> violations, Map<String, Long> counts, List<Object> trace) {
+    String describeFailure() {
+      return "Seed %d failed: %s. Replay it with: bin/simulate --trace %d"
+          .formatted(seed, violations.get(0), seed);
+    }
+  }
+
+  private static final int INSPECTOR_ID = 0;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(15);
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final SimulatedScheduler world;
+  private final Parameters parameters;
+  private final List<LoggedRequest> requests = new ArrayList<>();
+  private final List<Violation> violations = new ArrayList<>();
+  private final History history;
+  private final DirectProducer producer;
+  private final Deployment deployment;
+  private final PruningMonitor pruning;
+  private final SimulatedWorkload workload;
+  private final SimulatedFaults faults;
+  private final ListGuardClient inspector;
+
+  private Simulation(long seed) {
+    world = new SimulatedScheduler(seed);
+    parameters = Parameters.drawParameters(world.getRandom());
+    history = new History(world::nanoTime);
+    var calls = new RandomCalls("/");
+    var bucket =
+        new TestBucket(world, parameters.lag(), parameters.longestRequest(), requests::add);
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(parameters.lagMode())));
+    producer = new DirectProducer(bucket, calls, world.getRandom());
+    producer.writeInitialObjects(history);
+    world.runFor(parameters.lag());
+    deployment =
+        new Deployment(
+            world,
+            bucket,
+            parameters.lag(),
+            parameters.longestRequest(),
+            parameters.toNodeSettings());
+    pruning = new PruningMonitor(deployment, parameters.lag(), requests, producer::isForeignKey);
+    workload = new SimulatedWorkload(deployment, parameters, history, calls);
+    faults = new SimulatedFaults(deployment, workload, parameters);
+    inspector = deployment.startClient(INSPECTOR_ID, /* singleNode= */ false, CALL_TIMEOUT).api();
+  }
+
+  static Report runSeed(long seed) {
+    var simulation = new Simulation(seed);
+    try {
+      simulation.prepareProfile();
+      simulation.runLoad();
+      simulation.checkRecovery();
+    } catch (RuntimeException e) {
+      simulation.violations.add(new Violation(Violation.Kind.NO_PROGRESS, e.toString()));
+    }
+    simulation.checkHistory();
+    return simulation.buildReport(seed);
+  }
+
+  private void prepareProfile() {
+    readBack();
+    if (parameters.profile() == Parameters.Profile.MERGED) {
+      return;
+    }
+    sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    awaitConvergence();
+    if (parameters.profile() == Parameters.Profile.FOREIGN_OBJECTS) {
+      producer.writeForeignObjects();
+      world.runFor(parameters.lag());
+    } else {
+      deployment.bucket.setBoundViolated(true);
+    }
+  }
+
+  private void runLoad() {
+    for (int round = 0; round < parameters.roundCount(); round++) {
+      workload.startRound();
+      faults.runRound();
+    }
+    faults.endFaults();
+    world.await(workload.awaitCalls());
+  }
+
+  private void checkRecovery() {
+    readBack();
+    if (parameters.profile() == Parameters.Profile.LAG_PAST_BOUND) {
+      return;
+    }
+    producer.removeForeignObjects().ifPresent(violations::add);
+    // An upload that its client gave up on may not be listed yet.
+    world.runFor(parameters.longestRequest().plus(parameters.lag()));
+    awaitConvergence();
+    List<ObjectSummary> objects = producer.listCheckedObjects();
+    Listing listing = world.await(inspector.listAsync("/", ListOptions.RECURSIVE.withEtags()));
+    BucketChecker.checkObjects("", listing, objects).ifPresent(violations::add);
+    checkRowCount(Table.TOMBSTONE, 0);
+    checkRowCount(Table.ENTRY, listing.getEntryCount());
+    checkRowCount(Table.PARENT_LINK, listing.stream().filter(ListingEntry::isDirectory).count());
+    checkRowCount(Table.OWNED_OBJECT, deployment.bucket.getControl().listTruth("").size() - 1L);
+    readBack();
+  }
+
+  private void checkRowCount(Table table, long maxRowCount) {
+    int rowCount = deployment.cluster.countRows(table);
+    if (rowCount > maxRowCount) {
+      violations.add(
+          new Violation(
+              Violation.Kind.BUCKET_NOT_CONVERGED,
+              "%s has %d rows; expected at most %d".formatted(table, rowCount, maxRowCount)));
+    }
+  }
+
+  /** Lists the namespace and reads every file. Without faults, each call must be answered. */
+  private void readBack() {
+    if (requireAnswer(new Call.ListDirectory("/", true)) instanceof Result.Listed listed) {
+      for (ListedEntry entry : listed.entries()) {
+        if (!entry.isDirectory()) {
+          requireAnswer(new Call.Read("/" + entry.name()));
+        }
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private Result requireAnswer(Call call) {
+    Consumer<Result> recordResult = history.startCall(INSPECTOR_ID, call);
+    Result result = world.await(ClientCalls.executeCall(inspector, call));
+    recordResult.accept(result);
+    Preconditions.checkState(result.isAnswer(), "Without faults, %s gets %s", call, result);
+    return result;
+  }
+
+  @CanIgnoreReturnValue
+  private Backlog sendOverlay(OverlayRequest.Builder request) {
+    return world.await(inspector.sendOverlayAsync(request.build(), CALL_TIMEOUT)).getBacklog();
+  }
+
+  private void awaitConvergence() {
+    long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (true) {
+      Backlog backlog = sendOverlay(OverlayRequest.newBuilder().setGetBacklog("/"));
+      if (backlog.getConverged()) {
+        return;
+      }
+      Preconditions.checkState(
+          world.nanoTime() < deadlineNanos,
+          "The backlog after %s is %s",
+          RECOVERY_TIMEOUT,
+          backlog);
+      world.runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** A wrong answer is listed first, because it usually causes the other violations. */
+  private void checkHistory() {
+    List<Operation> operations = workload.getOperations();
+    if (parameters.profile() != Parameters.Profile.LAG_PAST_BOUND) {
+      violations.addAll(0, pruning.getViolations());
+    }
+    LinearizabilityChecker.checkHistory(deployment.outcomes.resolveOutcomes(operations))
+        .ifPresent(violation -> violations.add(0, violation));
+    AvailabilityChecker.checkRefusals(operations, faults.getOutages()).ifPresent(violations::add);
+    operations.stream()
+        .filter(operation -> operation.result().equals(new Result.Refused(ErrorCode.INTERNAL)))
+        .forEach(
+            operation ->
+                violations.add(new Violation(Violation.Kind.NO_PROGRESS, operation.toString())));
+  }
+
+  private Report buildReport(long seed) {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Operation operation : history.getOperations()) {
+      if (operation.wasSent()) {
+        counts.merge("calls", 1L, Long::sum);
+        counts.merge("calls." + operation.result().getClass().getSimpleName(), 1L, Long::sum);
+      }
+    }
+    counts.put("faults", (long) faults.getEvents().size());
+    counts.put("prunes", (long) pruning.getPruneCount());
+    counts.put("simulated_seconds", Duration.ofNanos(world.nanoTime()).toSeconds());
+    List<Object> trace = new ArrayList<>(List.of(parameters));
+    trace.addAll(faults.getEvents());
+    trace.addAll(history.getOperations());
+    trace.addAll(requests);
+    return new Report(seed, violations, counts, trace);
+  }
+}

@@ -1,0 +1,70 @@
+package io.listguard.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 150;
+
+  @Test
+  void fixedSeedsKeepEveryGuarantee() {
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    List<String> failures =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .peek(
+                report ->
+                    report.counts().forEach((name, count) -> totals.merge(name, count, Long::sum)))
+            .filter(report -> !report.violations().isEmpty())
+            .map(Simulation.Report::describeFailure)
+            .toList();
+
+    assertThat(failures).isEmpty();
+    // A cluster that refused every call would violate nothing.
+    assertThat(totals.get("calls.Applied")).isGreaterThan(5L * SEED_COUNT);
+    assertThat(totals.get("calls.Listed")).isGreaterThan(10L * SEED_COUNT);
+    assertThat(totals.get("calls.Unknown")).isPositive();
+    assertThat(totals.get("faults")).isGreaterThan(SEED_COUNT);
+    assertThat(totals.get("prunes")).isGreaterThan(SEED_COUNT / 4);
+  }
+
+  /** A second JVM has other identity hashes and another iteration order of Set.of and Map.of. */
+  @Test
+  void seedsReplayExactlyInAnotherProcess() throws Exception {
+    int seedCount = 8;
+    Process replay =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulationRunner.class.getName(),
+                "--trace",
+                "--threads=1",
+                "0",
+                String.valueOf(seedCount))
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    List<String> replayed;
+    try (BufferedReader output = replay.inputReader()) {
+      replayed = output.lines().toList();
+    }
+    String[] expected =
+        LongStream.range(0, seedCount)
+            .mapToObj(Simulation::runSeed)
+            .flatMap(report -> report.trace().stream())
+            .map(Object::toString)
+            .toArray(String[]::new);
+
+    assertThat(replay.waitFor()).isZero();
+    assertThat(replayed).hasSizeGreaterThan(1000).hasSize(expected.length + 1).startsWith(expected);
+  }
+}
