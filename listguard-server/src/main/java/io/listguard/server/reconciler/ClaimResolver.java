@@ -171,6 +171,7 @@ final class ClaimResolver {
     private final ChangeBatch changes;
     private final List<ClaimAttempt> attempts = new ArrayList<>();
     private final List<SettledClaim> interruptedWrites = new ArrayList<>();
+private final List<SettledClaim> contradictedClaims = new ArrayList<>();
 
     Resolution(Optional<DirectoryView> view) {
       this.view = view;
@@ -188,7 +189,7 @@ final class ClaimResolver {
           resolveDelete(finding.settled(), finding.occupant());
         }
       }
-      return abortInterruptedUploads()
+      return reportLagViolations().thenCompose(unused -> abortInterruptedUploads())
           .thenCompose(unused -> changes.commit())
           .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}));
     }
@@ -200,9 +201,7 @@ final class ClaimResolver {
       if (!claim.getAcknowledged()) {
         interruptedWrites.add(settled);
       } else if (finding.occupant() == Occupant.NONE) {
-        context
-            .monitor()
-            .reportLagViolation("the store does not show '" + settled.key() + "' after its copy");
+        contradictedClaims.add(settled);
       }
       boolean current =
           view.isPresent()
@@ -238,9 +237,7 @@ final class ClaimResolver {
             schema.locateOwned(settled.key())::delete);
       } else {
         if (claim.getAcknowledged()) {
-          context
-              .monitor()
-              .reportLagViolation("the store still shows '" + settled.key() + "' after its delete");
+          contradictedClaims.add(settled);
         }
         // A key that looks absent is deleted too, or lag past the bound would leak its object.
         retry(settled, FileEntry.getDefaultInstance());
@@ -276,7 +273,15 @@ final class ClaimResolver {
           settled.precondition().andThen(transaction -> address.put(transaction, claim.build())));
     }
 
-    private CompletableFuture<Void> abortInterruptedUploads() {
+    /** After a pause, the store may differ because another node has resolved the claim. */
+private CompletableFuture<Void> reportLagViolations() {
+return context.rows().findRows(contradictedClaims, settled -> schema.locateClaim(settled.key())).thenAccept(rows -> rows.forEach(this::reportIfUnchanged)); }
+
+private void reportIfUnchanged(SettledClaim settled, StoredRow row) {
+if (row.parse(Claim.parser()).equals(settled.claim())) {
+context.monitor().reportLagViolation("the store does not show the " + (settled.claim().hasWrite() ? "copy to '" : "delete of '") + settled.key() + "'"); } }
+
+private CompletableFuture<Void> abortInterruptedUploads() {
       if (interruptedWrites.isEmpty()) {
         return completedFuture(null);
       }

@@ -1,5 +1,8 @@
 package io.listguard.server.reconciler;
 
+import java.util.concurrent.CompletionException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.RequestException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -117,7 +120,12 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   }
 
   /** Returns the keys of a recursive listing of the root. A directory's key ends in a slash. */
-  List<String> listKeys() {
+  List<String> listKeys() { try { return listKeysOnce(); } catch (CompletionException e) {
+// A split ends a listing's snapshot, and a client then starts again.
+if (e.getCause() instanceof RequestException refusal && refusal.getCode() == ErrorCode.SNAPSHOT_EXPIRED) { return listKeys(); }
+throw e; } }
+
+private List<String> listKeysOnce() {
     var request =
         io.listguard.protocol.wire.ListRequest.newBuilder().setPath("/").setRecursive(true);
     List<String> keys = new ArrayList<>();
