@@ -103,6 +103,28 @@ class CommandLineIT {
   }
 
   @Test
+  void convergesImportsChecksAndExplains() throws IOException {
+    assertFailure(
+        "echo x | listguard put - /overlay/f; listguard await-converged --timeout 0s /",
+        1,
+        "Timed out");
+    assertThat(
+            readOutput(
+                """
+                listguard import /overlay
+                listguard await-converged /overlay
+                listguard fsck /overlay
+                listguard explain /overlay/f
+                """))
+        .isEqualTo(
+            """
+            Checked 1 entries.
+            index: /overlay/f is a file whose bytes are at 'overlay/f'
+            store: lists an object at 'overlay/f' and nothing under it
+            """);
+  }
+
+  @Test
   void copiesATreeInBothDirections() throws IOException {
     JsonNode usage =
         readJson(
