@@ -171,7 +171,7 @@ final class ClaimResolver {
     private final ChangeBatch changes;
     private final List<ClaimAttempt> attempts = new ArrayList<>();
     private final List<SettledClaim> interruptedWrites = new ArrayList<>();
-private final List<SettledClaim> contradictedClaims = new ArrayList<>();
+    private final List<SettledClaim> contradictedClaims = new ArrayList<>();
 
     Resolution(Optional<DirectoryView> view) {
       this.view = view;
@@ -189,7 +189,8 @@ private final List<SettledClaim> contradictedClaims = new ArrayList<>();
           resolveDelete(finding.settled(), finding.occupant());
         }
       }
-      return reportLagViolations().thenCompose(unused -> abortInterruptedUploads())
+      return reportLagViolations()
+          .thenCompose(unused -> abortInterruptedUploads())
           .thenCompose(unused -> changes.commit())
           .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}));
     }
@@ -274,14 +275,26 @@ private final List<SettledClaim> contradictedClaims = new ArrayList<>();
     }
 
     /** After a pause, the store may differ because another node has resolved the claim. */
-private CompletableFuture<Void> reportLagViolations() {
-return context.rows().findRows(contradictedClaims, settled -> schema.locateClaim(settled.key())).thenAccept(rows -> rows.forEach(this::reportIfUnchanged)); }
+    private CompletableFuture<Void> reportLagViolations() {
+      return context
+          .rows()
+          .findRows(contradictedClaims, settled -> schema.locateClaim(settled.key()))
+          .thenAccept(rows -> rows.forEach(this::reportIfUnchanged));
+    }
 
-private void reportIfUnchanged(SettledClaim settled, StoredRow row) {
-if (row.parse(Claim.parser()).equals(settled.claim())) {
-context.monitor().reportLagViolation("the store does not show the " + (settled.claim().hasWrite() ? "copy to '" : "delete of '") + settled.key() + "'"); } }
+    private void reportIfUnchanged(SettledClaim settled, StoredRow row) {
+      if (row.parse(Claim.parser()).equals(settled.claim())) {
+        context
+            .monitor()
+            .reportLagViolation(
+                "the store does not show the "
+                    + (settled.claim().hasWrite() ? "copy to '" : "delete of '")
+                    + settled.key()
+                    + "'");
+      }
+    }
 
-private CompletableFuture<Void> abortInterruptedUploads() {
+    private CompletableFuture<Void> abortInterruptedUploads() {
       if (interruptedWrites.isEmpty()) {
         return completedFuture(null);
       }

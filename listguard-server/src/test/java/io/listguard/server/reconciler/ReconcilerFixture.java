@@ -1,8 +1,5 @@
 package io.listguard.server.reconciler;
 
-import java.util.concurrent.CompletionException;
-import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.RequestException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,7 +8,9 @@ import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -36,6 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +120,20 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   }
 
   /** Returns the keys of a recursive listing of the root. A directory's key ends in a slash. */
-  List<String> listKeys() { try { return listKeysOnce(); } catch (CompletionException e) {
-// A split ends a listing's snapshot, and a client then starts again.
-if (e.getCause() instanceof RequestException refusal && refusal.getCode() == ErrorCode.SNAPSHOT_EXPIRED) { return listKeys(); }
-throw e; } }
+  List<String> listKeys() {
+    try {
+      return listKeysOnce();
+    } catch (CompletionException e) {
+      // A split ends a listing's snapshot, and a client then starts again.
+      if (e.getCause() instanceof RequestException refusal
+          && refusal.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
+        return listKeys();
+      }
+      throw e;
+    }
+  }
 
-private List<String> listKeysOnce() {
+  private List<String> listKeysOnce() {
     var request =
         io.listguard.protocol.wire.ListRequest.newBuilder().setPath("/").setRecursive(true);
     List<String> keys = new ArrayList<>();

@@ -86,15 +86,29 @@ class ReconcilerTest {
     fixture.assertConvergesTo(Map.of("_temporary", "old/kept"));
   }
 
-  @Test void newFilesDoNotShowInARenamedMergedDirectory() {
-var eager = new ReconcilerFixture(1, 200, Map.of("reconciler.copy-delay-percent", "0"), store -> store.putObject("a/old", "old"));
-eager.world.runFor(LAG.multipliedBy(2));
-eager.renamePath("/a", "/b"); eager.createDirectory("/a");
-for (String path : createKeys("/a/new-", 10)) { eager.putFile(path, ""); }
-for (int i = 0; i < 20; i++) { eager.world.runFor(LAG.dividedBy(8));
-assertThat(eager.listKeys()).filteredOn(key -> key.startsWith("b/")).containsExactly("b/", "b/old"); } }
+  @Test
+  void newFilesDoNotShowInARenamedMergedDirectory() {
+    var eager =
+        new ReconcilerFixture(
+            1,
+            200,
+            Map.of("reconciler.copy-delay-percent", "0"),
+            store -> store.putObject("a/old", "old"));
+    eager.world.runFor(LAG.multipliedBy(2));
+    eager.renamePath("/a", "/b");
+    eager.createDirectory("/a");
+    for (String path : createKeys("/a/new-", 10)) {
+      eager.putFile(path, "");
+    }
+    for (int i = 0; i < 20; i++) {
+      eager.world.runFor(LAG.dividedBy(8));
+      assertThat(eager.listKeys())
+          .filteredOn(key -> key.startsWith("b/"))
+          .containsExactly("b/", "b/old");
+    }
+  }
 
-@Test
+  @Test
   void markersFollowTheirDirectories() {
     addObjects("moved/", "legacy_$folder$", "kept/", "kept/f", "emptied/f");
     fixture.renamePath("/moved", "/destination");
