@@ -152,9 +152,18 @@ public final class ListGuardClient implements AutoCloseable {
     return callWithNewPath(
         path,
         parsed ->
-            creator
-                .stage(ByteBuffer.wrap(content), options.metadata())
-                .thenCompose(object -> creator.commit(parsed, null, object, options)));
+            // After a stall longer than the upload lease, content is uploaded under a new lease.
+            Calls.recover(
+                stageAndCommit(parsed, content, options),
+                ErrorCode.LEASE_EXPIRED,
+                () -> stageAndCommit(parsed, content, options)));
+  }
+
+  private CompletableFuture<FileInfo> stageAndCommit(
+      NamespacePath path, byte[] content, CreateOptions options) {
+    return creator
+        .stage(ByteBuffer.wrap(content), options.metadata())
+        .thenCompose(object -> creator.commit(path, null, object, options));
   }
 
   /** Starts a file, which stays invisible until the stream is closed. */

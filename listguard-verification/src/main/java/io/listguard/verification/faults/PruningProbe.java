@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Deletes files that are at their natural keys, and observes when their tombstones are pruned. */
@@ -36,30 +35,20 @@ final class PruningProbe {
     return prunes;
   }
 
-  void observePrune(Subtree subtree, Duration lagBound, BooleanSupplier stopRequested) {
+  void observePrune(Subtree subtree, Duration lagBound) {
     // A store-only subtree has this file already, so there the create is rejected.
     String path = subtree.path() + "/a.b";
     String key = path.substring(1);
-    if (!subtree.executeCall(new Call.Put(path, new Content(0, 1), false)).isAnswer()
-        || !awaitState(
-            subtree,
-            path,
-            state -> !state.getObjectKey().startsWith(".listguard/"),
-            stopRequested)) {
+    if (!subtree.executeCall(new Call.Put(path, new Content(0, 1), false)).isAnswer()) {
       return;
     }
+    awaitState(subtree, path, state -> !state.getObjectKey().startsWith(".listguard/"));
     subtree.executeUntilAnswered(new Call.Delete(path, false));
     // Polling finds the time of a prune, but its own LISTs would mask a pruner that sends none.
     if (ThreadLocalRandom.current().nextBoolean()) {
       sleepUninterruptibly(lagBound.multipliedBy(4).plusSeconds(8));
     }
-    if (!awaitState(
-        subtree,
-        path,
-        state -> state.getIndexState() != Explanation.IndexState.TOMBSTONE,
-        stopRequested)) {
-      return;
-    }
+    awaitState(subtree, path, state -> state.getIndexState() != Explanation.IndexState.TOMBSTONE);
     prunes.add(new Prune(key, Instant.now()));
     findings.incrementCount(Findings.OBSERVED_PRUNE_COUNT);
     for (int i = 0; i < STORE_SAMPLE_COUNT; i++) {
@@ -73,15 +62,13 @@ final class PruningProbe {
     }
   }
 
-  private boolean awaitState(
-      Subtree subtree,
-      String path,
-      Predicate<Explanation> condition,
-      BooleanSupplier stopRequested) {
-    while (!stopRequested.getAsBoolean()) {
+  private void awaitState(Subtree subtree, String path, Predicate<Explanation> condition) {
+    Duration timeout = Subtree.ANSWER_TIMEOUT.multipliedBy(2);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (System.nanoTime() < deadlineNanos) {
       try {
         if (condition.test(inspector.explainPath(path))) {
-          return true;
+          return;
         }
       } catch (ListGuardException e) {
         findings.incrementCount("failed_explain_count");
@@ -89,6 +76,6 @@ final class PruningProbe {
       subtree.executeCall(new Call.ListDirectory(subtree.path(), false));
       sleepUninterruptibly(POLL_INTERVAL);
     }
-    return false;
+    throw new IllegalStateException(path + " was not copied or pruned within " + timeout);
   }
 }

@@ -60,7 +60,7 @@ final class Workload {
       startWorker(mix.get(i % mix.size()));
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
-      startWorker(subtree -> probe.observePrune(subtree, lagBound, () -> stopRequested));
+      startWorker(subtree -> probe.observePrune(subtree, lagBound));
     }
     startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
   }

@@ -8,6 +8,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardOutputStream;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
+import io.listguard.common.SystemScheduler;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.listing.ListingEntry;
@@ -160,6 +161,32 @@ abstract class ConsistencyTests extends ClusterTestBase {
     assertNotApplied(ErrorCode.DIRECTORY_MOVED, stream::close);
 
     assertTreeUntilConverged("output/", "output/f", "temporary/");
+  }
+
+  @Test
+  void putSucceedsAfterItsUploadLeaseHasExpired() throws IOException {
+    putFiles("f");
+    try (var scheduler = new SystemScheduler("stopped-clock", 1);
+        ListGuardClient writer =
+            ListGuardClient.builder()
+                .environment(cluster.getEnvironment())
+                .scheduler(new WrongClockScheduler(scheduler))
+                .build()) {
+      String firstPrefix = getLeasePrefix(writer);
+      await()
+          .until(
+              () -> {
+                writer.put(toPath("f"), "new".getBytes(UTF_8), CreateOptions.OVERWRITE);
+                return !getLeasePrefix(writer).equals(firstPrefix);
+              });
+    }
+    assertThat(readFile("f")).isEqualTo("new");
+  }
+
+  /** A staging key is its lease's prefix and 16 random digits. */
+  private static String getLeasePrefix(ListGuardClient writer) {
+    String key = writer.allocateStagingKeyAsync(CompletableFuture.completedFuture(null)).join();
+    return key.substring(0, key.length() - 16);
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.NotAppliedException;
 import io.listguard.client.listing.ListOptions;
-import io.listguard.common.Scheduler;
 import io.listguard.common.SystemScheduler;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -20,10 +19,8 @@ import io.listguard.verification.history.Content;
 import io.listguard.verification.history.ListedEntry;
 import io.listguard.verification.history.Result;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
 
@@ -101,7 +98,7 @@ abstract class ReportedFailureTests extends ClusterTestBase {
         ListGuardClient fastClient =
             ListGuardClient.builder()
                 .environment(cluster.getEnvironment())
-                .scheduler(new FastClockScheduler(scheduler))
+                .scheduler(new WrongClockScheduler(scheduler))
                 .build()) {
       assertThat(fastClient.exists(toPath("deleted"))).isTrue();
       deletePath("deleted");
@@ -321,33 +318,6 @@ abstract class ReportedFailureTests extends ClusterTestBase {
               () -> await().until(() -> !new String(reader.get(toPath(name)), UTF_8).equals(name)))
           .isInstanceOf(NotAppliedException.class)
           .hasMessageContaining(toPath(name).substring(1));
-    }
-  }
-
-  private record FastClockScheduler(Scheduler delegate) implements Scheduler {
-    @Override
-    public long currentTimeMillis() {
-      return delegate.currentTimeMillis() + Duration.ofDays(1).toMillis();
-    }
-
-    @Override
-    public long nanoTime() {
-      return delegate.nanoTime();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return delegate.getRandom();
-    }
-
-    @Override
-    public Timer schedule(Duration delay, Runnable task) {
-      return delegate.schedule(delay, task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      delegate.execute(task);
     }
   }
 }
