@@ -63,8 +63,9 @@ record FaultContext(
   /** Waits, and tells the checker that no quorum exists meanwhile. */
   void holdOutage() {
     long startNanos = System.nanoTime();
-    findings.addOutage(new Outage(startNanos, startNanos + OUTAGE_DURATION.toNanos()));
-    sleepUninterruptibly(OUTAGE_DURATION);
+    var outage = new Outage(startNanos, startNanos + OUTAGE_DURATION.toNanos());
+    findings.addOutage(outage);
+    directory.checkRefusals(outage);
   }
 
   void sleepUpToMillis(long limitMillis) {

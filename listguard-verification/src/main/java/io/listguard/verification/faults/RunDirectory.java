@@ -3,7 +3,11 @@ package io.listguard.verification.faults;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.listguard.client.ListGuardClient;
+import io.listguard.common.Futures;
+import io.listguard.verification.history.AvailabilityChecker;
+import io.listguard.verification.history.AvailabilityChecker.Outage;
 import io.listguard.verification.history.Call;
+import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.Content;
 import io.listguard.verification.history.History;
 import io.listguard.verification.history.ListedEntry;
@@ -24,6 +28,8 @@ final class RunDirectory {
   /** Names that {@code RandomCalls} also uses. Only the empty directory gets a marker object. */
   private static final List<String> STORE_ONLY_ENTRIES =
       List.of("a/", "a/a/", "a/a/a", "a/a/a.b", "a/a.b", "a.b", "c/");
+
+  private static final Duration OUTAGE_LOOKUP_INTERVAL = Duration.ofMillis(5);
 
   private final String path = "/faults-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final AtomicInteger nextName = new AtomicInteger();
@@ -109,6 +115,22 @@ final class RunDirectory {
         }
       }
     }
+  }
+
+  /** Sends open-loop lookups until {@code outage} ends, since the workers are blocked by then. */
+  void checkRefusals(Outage outage) {
+    var history = new History(System::nanoTime);
+    for (int i = 0; System.nanoTime() < outage.endNanos(); i = (i + 1) % clients.size()) {
+      int name = ThreadLocalRandom.current().nextInt(nextName.get() + 1);
+      var lookup = new Call.Lookup(path + "/" + name + "/a");
+      Futures.addCallback(
+          ClientCalls.executeCall(clients.get(i), lookup),
+          history.startCall(i, lookup),
+          failure -> findings.logEvent(lookup + " failed: " + failure));
+      sleepUninterruptibly(OUTAGE_LOOKUP_INTERVAL);
+    }
+    AvailabilityChecker.checkRefusals(history.getOperations(), List.of(outage))
+        .ifPresent(findings::addViolation);
   }
 
   private Subtree startSubtree() {
