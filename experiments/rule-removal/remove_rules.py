@@ -88,7 +88,9 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=1000, help="the most seeds for one rule")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent rules")
     arguments = parser.parse_args()
-    rules = parse_rules(arguments.rules)
+    # A row proves nothing unless the unpatched code passes the same seeds.
+    rules = [Rule("control", "Nothing", {"Pruner": read_source("Pruner")})]
+    rules += parse_rules(arguments.rules)
     print("| name | removed rule | seeds | violation |\n| --- | --- | --- | --- |")
     with ThreadPoolExecutor(arguments.jobs) as executor:
         rows = [executor.submit(run_without_rule, rule, arguments.seeds) for rule in rules]

@@ -31,7 +31,15 @@ public final class PruningChecker {
 
   private final NavigableMap<String, Evidence> evidenceByKey = new TreeMap<>();
 
+  private final int minListCount;
+
   public PruningChecker(List<Prune> prunes) {
+    this(prunes, 2);
+  }
+
+  /** A {@code minListCount} of 1 is for prunes that were observed without a store request. */
+  public PruningChecker(List<Prune> prunes, int minListCount) {
+    this.minListCount = minListCount;
     for (Prune prune : prunes) {
       evidenceByKey.put(prune.key(), new Evidence(prune.observedTime().toEpochMilli()));
     }
@@ -73,10 +81,11 @@ public final class PruningChecker {
         .toList();
   }
 
-  private static boolean isVerified(Evidence evidence, Duration lagBound) {
+  private boolean isVerified(Evidence evidence, Duration lagBound) {
     long settledMillis = evidence.lastDeleteMillis + lagBound.toMillis();
     return evidence.lastDeleteMillis > evidence.lastPutMillis
-        && evidence.listMillis.stream().filter(millis -> millis >= settledMillis).count() >= 2;
+        && evidence.listMillis.stream().filter(millis -> millis >= settledMillis).count()
+            >= minListCount;
   }
 
   private static Violation createViolation(String key, Evidence evidence) {

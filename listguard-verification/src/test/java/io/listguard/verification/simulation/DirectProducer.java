@@ -29,6 +29,8 @@ final class DirectProducer {
   private final Set<String> markerKeys = new HashSet<>();
   private final Map<String, String> foreignEtags = new TreeMap<>();
 
+  private boolean foreignObjectsRemoved;
+
   DirectProducer(TestBucket bucket, RandomCalls calls, RandomGenerator random) {
     this.bucket = bucket;
     this.calls = calls;
@@ -75,8 +77,8 @@ final class DirectProducer {
     }
   }
 
-  boolean isForeignKey(String key) {
-    return foreignEtags.containsKey(key);
+  boolean wasDeletedDirectly(String key) {
+    return foreignObjectsRemoved && foreignEtags.containsKey(key);
   }
 
   private Content writeObject(String key) {
@@ -96,6 +98,7 @@ final class DirectProducer {
         .getControl()
         .listTruth("")
         .forEach(object -> damaged.remove(object.key(), object.etag()));
+    foreignObjectsRemoved = true;
     foreignEtags.keySet().forEach(bucket::deleteObject);
     return damaged.keySet().stream()
         .findFirst()

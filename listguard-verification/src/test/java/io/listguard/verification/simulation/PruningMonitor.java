@@ -34,7 +34,7 @@ final class PruningMonitor {
   private final SimulatedScheduler world;
   private final Map<Long, String> backingPrefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
   private final List<Violation> violations = new ArrayList<>();
-  private final Predicate<String> isForeignKey;
+  private final Predicate<String> wasDeletedDirectly;
   private int pruneCount;
 
   /**
@@ -45,8 +45,8 @@ final class PruningMonitor {
       Deployment deployment,
       Duration lag,
       List<LoggedRequest> requests,
-      Predicate<String> isForeignKey) {
-    this.isForeignKey = isForeignKey;
+      Predicate<String> wasDeletedDirectly) {
+    this.wasDeletedDirectly = wasDeletedDirectly;
     this.lag = lag;
     this.requests = requests;
     world = deployment.world;
@@ -103,10 +103,10 @@ final class PruningMonitor {
                 request ->
                     request.operation() == S3Operation.PUT
                         && (request.key() + "/").startsWith(key + "/"))
-            .filter(request -> !isForeignKey.test(request.key()))
+            .filter(request -> !wasDeletedDirectly.test(request.key()))
             .map(request -> new PruningChecker.Prune(request.key(), now))
             .toList();
-    var checker = new PruningChecker(hiddenObjects);
+    var checker = new PruningChecker(hiddenObjects, /* minListCount= */ 1);
     requests.forEach(checker::addRequest);
     violations.addAll(checker.findViolations(lag));
     pruneCount++;

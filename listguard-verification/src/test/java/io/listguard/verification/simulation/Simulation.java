@@ -89,7 +89,8 @@ final class Simulation {
             parameters.lag(),
             parameters.longestRequest(),
             parameters.toNodeSettings());
-    pruning = new PruningMonitor(deployment, parameters.lag(), requests, producer::isForeignKey);
+    pruning =
+        new PruningMonitor(deployment, parameters.lag(), requests, producer::wasDeletedDirectly);
     workload = new SimulatedWorkload(deployment, parameters, history, calls);
     faults = new SimulatedFaults(deployment, workload, parameters);
     inspector = deployment.startClient(INSPECTOR_ID, /* singleNode= */ false, CALL_TIMEOUT).api();
