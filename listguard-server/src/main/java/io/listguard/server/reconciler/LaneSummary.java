@@ -9,8 +9,11 @@ final class LaneSummary {
   /** How long the oldest row had been due. */
   long overdueNanos;
 
+  long earliestDueTimestamp = Long.MAX_VALUE;
+
   void addRow(WorkQueue.State state, long timestamp) {
     rowCount++;
+    earliestDueTimestamp = Math.min(earliestDueTimestamp, state.dueTimestamp());
     if (!state.problem().isEmpty()) {
       problemCount++;
       sampleProblem = state.problem();

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Periodic;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,8 @@ import java.util.function.IntPredicate;
  * worse.
  */
 final class WorkScanner {
+  private static final int LARGE_LANE_ROW_COUNT = 1024;
+
   interface Handler {
     CompletableFuture<Void> handleRows(List<StoredRow> dueRows);
   }
@@ -104,7 +107,18 @@ final class WorkScanner {
                 lane.newKeyPrefix(),
                 page -> handlePage(lane, page, summary))
             .thenRun(() -> context.monitor().recordScan(lane, summary))
+            .thenCompose(unused -> delayNextScan(summary))
             .whenComplete((unused, failure) -> runningLanes.remove(lane)));
+  }
+
+  /** Spares a large lane the scans before its first due row. New rows may be due sooner. */
+  private CompletableFuture<Void> delayNextScan(LaneSummary summary) {
+    long idleNanos = summary.earliestDueTimestamp - context.index().getLatestTimestamp();
+    if (summary.rowCount < LARGE_LANE_ROW_COUNT || idleNanos <= 0) {
+      return completedFuture(null);
+    }
+    long maxNanos = context.config().lagBound().toNanos() / 2;
+    return context.scheduler().sleep(Duration.ofNanos(Math.min(idleNanos, maxNanos)));
   }
 
   /** A page that fails must not keep the scan from the pages after it. */
