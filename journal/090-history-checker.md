@@ -1,0 +1,60 @@
+# Checking histories of a namespace
+
+## Problem
+
+An hour under faults gives millions of calls, some with unknown outcomes. Linearizability checking is NP-complete, and the usual
+remedy, one check per key, does not apply: a directory rename, a recursive delete and a listing each span many keys.
+
+## Options
+
+Only the last was built. The checks were written from the guarantees and the public client, not from the server's code.
+
+| option | assessment |
+| --- | --- |
+| Replay in the order of the index's timestamps. | Linear, but trusts the code under test, and a lost reply has no timestamp. |
+| One interval check per promise. | Cheap, but misses two listings that are each possible and together are not. |
+| Search for an order, per subtree. | Exact. The workload must keep calls within a subtree, and its concurrent mutations few. |
+
+Three things keep the search small. A call that changes nothing is ordered as soon as the model agrees with it, so readers cause no
+branching. A listing is first compared by a digest that the model updates incrementally. A subtree has five writers, and one that gets
+an unknown outcome stops or repeats the same call.
+
+Five million generated operations (10,000 histories of 500, about six concurrent, one in 200 unknown) took 6.7 s of CPU in a 512 MB heap.
+On 2,000 small histories with one operation moved in time, the checker agrees with an exhaustive search.
+
+Limits: histories never have thousands of writers in one directory, which is left to `verify hot-directory`. Batches and
+conditional writes are not modelled.
+
+## Do the checks notice a broken server?
+
+Each row is a patched server class and a run of 25 to 40 s on an overloaded machine.
+
+| removed | result |
+| --- | --- |
+| Every check before a prune | Found: a mkdir of a removed name failed with "already exists", and the bucket differed. |
+| The sequencer's leadership confirmation | Missed in one run and found in a second. Only 12 calls had started during three outages, because closed-loop workers are blocked by then. Outages now also get up to 200 open-loop lookups a second. A third run, with those and a single outage, still missed it. |
+| Only the pruner's LIST | **Missed**, with six prunes observed. |
+
+The request log does not say who sent a LIST, and `explain`, which observes a prune, sends the same LIST as the pruner. The first
+version of the check was therefore always satisfied by its own probe. It now requires a second LIST, and half of the probes stay silent
+for 12 s. That is not enough when pruning takes longer. The log does prove that the DELETE came a lag bound before the prune. A log that
+names the sender would close the gap.
+
+## What the runs found
+
+- **A put failed when the index stalled for longer than the upload lease**, although the client still had the bytes. Nothing was lost.
+  `put` now uploads once more under a new lease (`putSucceedsAfterItsUploadLeaseHasExpired`). A stream cannot, and still fails.
+
+These were errors of the checks:
+
+- Initial state recorded during an outage counted as an answer without a quorum.
+- The bucket check expected the marker of a non-empty directory to disappear even if another producer had written it. G8 covers only our objects.
+- A test expected a paged merged listing to survive the delete of a directory in it. The listing fails with `SNAPSHOT_EXPIRED`, which G6
+  allows. That case now has its own test, which requires the failure.
+- A test renamed to an invalid name under a missing parent and expected one of the two correct errors. The parent now exists.
+- Pruning probes stopped with the workload, so slow runs observed no prune and failed as inconclusive. They now run until their prune.
+
+## Injecting faults without privileges
+
+Partitions use one loopback proxy per directed link. Clock jumps, slow syncs and `ENOSPC` come from a small preloaded C library, so the
+product has no fault switch. SIGKILL keeps unsynced writes, so no local fault can show that a sync is missing; `--fault-command` exists for that.
