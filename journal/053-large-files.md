@@ -1,0 +1,12 @@
+# 053: A 6 GiB file in a 256 MiB heap
+
+A stream keeps at most four parts of 16 MiB in memory. `LargeFileIT` (`mvn verify -Plarge-file`) writes 6 GiB, renames the
+file, waits up to 10 minutes for the bucket to converge, and reads it back.
+
+**Its only run so far failed.** At 2 s lag, on 8 cores shared with other work at a load average of 45 to 105, the write
+(76 MiB/s) and the rename succeeded, but the bucket had not converged after 10 minutes. The store held 7.9 GB seven minutes
+into the wait and 13 GB after nine, so the copy was late and the staging object remained. The read and the comparison with
+direct store access were not reached.
+
+Two causes are likely, and neither was traced. The reconciler copies parts of 1 GiB, and the store client gives up on a
+request after 30 s of silence. The copy's claim also gets a deadline that assumes 16 MiB/s, which is 387 s for this file.
