@@ -84,6 +84,7 @@ final class ClusterPlan {
     return addStoreAccess(base)
         .with(NodeSettings.NODE_ID, String.valueOf(nodeId))
         .with(NodeSettings.DATA_DIRECTORY, "data")
+        .with(NodeSettings.THREAD_COUNT, String.valueOf(getThreadCount(nodeId)))
         .with(NodeSettings.CLIENT_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 0))
         .with(NodeSettings.PEER_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 1))
         .with(NodeSettings.HTTP_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 2))
@@ -123,6 +124,17 @@ final class ClusterPlan {
     return base.with(S3Config.BUCKET, BUCKET)
         .with(S3Config.ACCESS_KEY, accessKey)
         .with(S3Config.SECRET_KEY, secretKey);
+  }
+
+  /**
+   * Nodes on one host divide its cores, because waking an idle thread costs more than a request.
+   */
+  private int getThreadCount(int nodeId) {
+    List<String> indexHosts = getHosts(ProcessRole.INDEX);
+    int nodesOnHost = Collections.frequency(indexHosts, indexHosts.get(nodeId));
+    return nodesOnHost == 1
+        ? 0
+        : Math.max(2, Runtime.getRuntime().availableProcessors() / (2 * nodesOnHost));
   }
 
   private Duration getLongestRequest() {

@@ -24,6 +24,8 @@ public final class RequestSender implements AutoCloseable {
   /** After this time on another node, a client returns to its own, which rebalances the load. */
   private static final Duration FAILBACK_DELAY = Duration.ofSeconds(30);
 
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(1);
+
   /** The latest timestamp that a node reported. {@code timestamp} is 0 before the first reply. */
   public record ClusterTime(long incarnation, long timestamp, long receivedNanos) {}
 
@@ -35,6 +37,7 @@ public final class RequestSender implements AutoCloseable {
   private final AtomicReference<ClusterTime> clusterTime =
       new AtomicReference<>(new ClusterTime(0, 0, 0));
   private volatile Failover failover = new Failover(0, 0);
+  private volatile long lastLatencyNanos;
   private volatile boolean closed;
 
   public RequestSender(
@@ -86,6 +89,18 @@ public final class RequestSender implements AutoCloseable {
 
   void preferNode(int nodeIndex) {
     failover = new Failover(nodeIndex, scheduler.nanoTime() + FAILBACK_DELAY.toNanos());
+  }
+
+  void recordLatency(long nanos) {
+    lastLatencyNanos = nanos;
+  }
+
+  /**
+   * Grows with the last latency, because hedging would triple the load on an overloaded cluster.
+   */
+  Duration getHedgeDelay() {
+    return Duration.ofNanos(
+        Math.max(MIN_HEDGE_DELAY.toNanos(), Math.min(4 * lastLatencyNanos, timeout.toNanos() / 2)));
   }
 
   void recordClusterTime(Response response) {

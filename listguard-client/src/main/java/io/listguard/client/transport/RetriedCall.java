@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * sent. No attempt starts after that decision.
  */
 final class RetriedCall {
-  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+
   private static final Duration INITIAL_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_OVERLOAD_DELAY = Duration.ofSeconds(1);
@@ -79,7 +79,7 @@ final class RetriedCall {
       pendingNodes.set(node);
       attemptStartNanos[node] = scheduler.nanoTime();
       nextNode = (node + 1) % nodeCount;
-      scheduleAttempt(HEDGE_DELAY.multipliedBy(pendingNodes.cardinality()));
+      scheduleAttempt(sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()));
     }
     sendAttempt(node, Duration.ofNanos(Math.max(1, remainingNanos)));
   }
@@ -101,6 +101,7 @@ final class RetriedCall {
     Response response = reply.message();
     if (!response.hasFailure() || !isRetryable(response.getFailure())) {
       sender.recordClusterTime(response);
+      sender.recordLatency(scheduler.nanoTime() - attemptStartNanos[node]);
       if (node != firstNode) {
         sender.preferNode(node);
       }

@@ -171,6 +171,11 @@ final class HttpConnectionPool implements AutoCloseable {
                   new AdaptiveRecvByteBufAllocator(4096, 16_384, MAX_READ_BYTES))
               .handler(createInitializer())
               .connect(host, port);
+      if (attempt.cause() != null) {
+        // Without a socket, as when descriptors run out, a listener would run off the event loop.
+        abort(attempt.cause());
+        return;
+      }
       socket = attempt.channel();
       attempt.addListener(
           result -> {

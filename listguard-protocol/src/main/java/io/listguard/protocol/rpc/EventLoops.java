@@ -36,7 +36,7 @@ public final class EventLoops implements AutoCloseable {
 
   private static final class Shared {
     static final EventLoops INSTANCE =
-        new EventLoops("listguard-rpc", Runtime.getRuntime().availableProcessors());
+        new EventLoops("listguard-rpc", Math.min(8, Runtime.getRuntime().availableProcessors()));
   }
 
   public EventLoops(String name, int threadCount) {

@@ -25,7 +25,9 @@ final class ChangingDirectory implements ListingTarget {
   void createFiles(ScenarioContext context, ClientPool writers) throws ListGuardException {
     context.getClient().createDirectories(path);
     context.runCalls(
-        fileCount, writers.getClientCount(), index -> files.createFile(writers, path, index));
+        fileCount,
+        NightlyWorkload.getPreloadConcurrency(writers),
+        index -> files.createFile(writers, path, index));
   }
 
   synchronized CompletableFuture<Void> applyNextChange(ClientPool writers) {

@@ -66,11 +66,15 @@ final class NightlyWorkload {
       double rate =
           context.runCalls(
               jobCount * sizeClass.fileCount,
-              writers.getClientCount(),
+              getPreloadConcurrency(writers),
               unused -> sizeClass.jobs.createNextFile());
       context.putFigure("preload_creates_per_second", rate);
       context.addCount("preloaded_file_count", (jobCount + 1L) * sizeClass.fileCount);
     }
+  }
+
+  static int getPreloadConcurrency(ClientPool writers) {
+    return Math.min(2000, writers.getClientCount());
   }
 
   private SizeClass chooseSizeClass(double[] shares) {

@@ -2,8 +2,10 @@ package io.listguard.verification.scale;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -131,8 +133,17 @@ final class ScenarioContext implements Closeable {
 
   ClientPool createClients(int clientCount, IntPredicate cachesListings) {
     List<ListGuardClient> clients = new ArrayList<>();
+    List<String> endpoints =
+        new ArrayList<>(
+            Splitter.on(',')
+                .splitToList(cluster.getEnvironment().getOrDefault("LISTGUARD_ENDPOINTS", "")));
     for (int i = 0; i < clientCount; i++) {
       ClientBuilder builder = createClientBuilder();
+      if (clientCount > 1000) {
+        // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
+        Collections.rotate(endpoints, 1);
+        builder.endpoints(String.join(",", Iterables.limit(endpoints, 2)));
+      }
       clients.add((cachesListings.test(i) ? builder : builder.listingCacheSize(0)).build());
     }
     var pool = new ClientPool(clients, scheduler, () -> incrementCount("retryable_refusal_count"));
