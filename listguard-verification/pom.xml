@@ -30,12 +30,26 @@
       <artifactId>javassist</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.listguard</groupId>
-      <artifactId>listguard-server</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- A build without tests makes no test jar. -->
+    <profile>
+      <id>server-test-classes</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.listguard</groupId>
+          <artifactId>listguard-server</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
