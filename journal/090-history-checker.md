@@ -27,12 +27,12 @@ conditional writes are not modelled.
 
 ## Do the checks notice a broken server?
 
-Each row is a patched server class and a run of 25 to 40 s on an overloaded machine.
+Each row is a patched server class and runs of at most a minute on an overloaded machine.
 
 | removed | result |
 | --- | --- |
 | Every check before a prune | Found: a mkdir of a removed name failed with "already exists", and the bucket differed. |
-| The sequencer's leadership confirmation | Missed in one run and found in a second. Only 12 calls had started during three outages, because closed-loop workers are blocked by then. Outages now also get up to 200 open-loop lookups a second. A third run, with those and a single outage, still missed it. |
+| The sequencer's leadership confirmation | Missed in one run and found in a second. Only 12 calls had started during three outages, because closed-loop workers are blocked by then. Outages now also get up to 200 open-loop lookups a second. With those, one run missed it in its only outage, and another found it in its second. |
 | Only the pruner's LIST | **Missed**, with six prunes observed. |
 
 The request log does not say who sent a LIST, and `explain`, which observes a prune, sends the same LIST as the pruner. The first
@@ -41,6 +41,8 @@ for 12 s. That is not enough when pruning takes longer. The log does prove that 
 names the sender would close the gap.
 
 ## What the runs found
+
+Four runs on a shared 8-core machine, at load averages of 40 to 200, had 59 faults, 58,047 checked operations, 117 observed prunes and no violation.
 
 - **A put failed when the index stalled for longer than the upload lease**, although the client still had the bytes. Nothing was lost.
   `put` now uploads once more under a new lease (`putSucceedsAfterItsUploadLeaseHasExpired`). A stream cannot, and still fails.
@@ -53,6 +55,8 @@ These were errors of the checks:
   allows. That case now has its own test, which requires the failure.
 - A test renamed to an invalid name under a missing parent and expected one of the two correct errors. The parent now exists.
 - Pruning probes stopped with the workload, so slow runs observed no prune and failed as inconclusive. They now run until their prune.
+- The short run in `mvn verify` checked 618 of the required 1,000 operations at a load average near 90 on 8 cores. The minimum is
+  unchanged; a run that is short of it now continues for up to three minutes.
 
 ## Injecting faults without privileges
 

@@ -21,6 +21,7 @@ import java.util.Objects;
 /** Runs the workload while faults are injected, then checks the histories and the final state. */
 final class FaultRun implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_EXTENSION = Duration.ofMinutes(3);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(5);
   private static final int CONVERGENCE_LAG_BOUNDS = 30;
   private static final Duration PINNED_CLIENT_TIMEOUT = Duration.ofSeconds(1);
@@ -58,7 +59,9 @@ final class FaultRun implements AutoCloseable {
     }
   }
 
-  void runWorkload(int workerCount, Duration duration, FaultSource faults) throws IOException {
+  /** Runs for {@code duration}, and up to {@link #MAX_EXTENSION} longer on a slow machine. */
+  void runWorkload(int workerCount, Duration duration, long minAnswerCount, FaultSource faults)
+      throws IOException {
     Duration lagBound = Duration.ofMillis(inspector.getStatus().getLagBoundMillis());
     // This assumes that the store's longest request is at most a second above its lag bound.
     Duration directWriteDelay = lagBound.multipliedBy(2).plusSeconds(1);
@@ -67,7 +70,9 @@ final class FaultRun implements AutoCloseable {
     workload.startWorkers(workerCount, probe);
     try {
       long deadlineNanos = System.nanoTime() + duration.toNanos();
-      while (System.nanoTime() < deadlineNanos && findings.getViolations().isEmpty()) {
+      while (findings.getViolations().isEmpty()
+          && System.nanoTime() < deadlineNanos + MAX_EXTENSION.toNanos()
+          && (System.nanoTime() < deadlineNanos || workload.countAnswers() < minAnswerCount)) {
         sleepUninterruptibly(ROUND_INTERVAL);
         faults.runRound(directory);
         inspector.checkReplicas().ifPresent(findings::addViolation);

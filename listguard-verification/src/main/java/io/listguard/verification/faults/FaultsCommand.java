@@ -139,7 +139,7 @@ public final class FaultsCommand implements Callable<Integer> {
       cluster.start();
       PruningChecker pruning;
       try (var run = new FaultRun(cluster.getEnvironment(), findings)) {
-        run.runWorkload(workerCount, duration, scheduler::runRound);
+        run.runWorkload(workerCount, duration, minOperationCount, scheduler::runRound);
         pruning = new PruningChecker(run.getPrunes());
       }
       for (ClusterProcess store : cluster.getProcesses(ProcessRole.STORE)) {
@@ -158,6 +158,7 @@ public final class FaultsCommand implements Callable<Integer> {
       run.runWorkload(
           workerCount,
           duration,
+          minOperationCount,
           unused -> {
             findings.recordFault(shellCommand);
             ProcessFaults.runCommand("sh", "-c", shellCommand);

@@ -100,6 +100,15 @@ final class Workload {
     awaitTasks();
   }
 
+  /** Returns the number of answered calls so far, checked or not. */
+  long countAnswers() {
+    return findings.getCounts().getOrDefault(Findings.CHECKED_OPERATION_COUNT, 0L)
+        + liveSubtrees.stream()
+            .flatMap(subtree -> subtree.history().getOperations().stream())
+            .filter(operation -> operation.wasSent() && operation.result().isAnswer())
+            .count();
+  }
+
   void checkRemainingSubtrees() {
     liveSubtrees.parallelStream().forEach(findings::checkSubtree);
   }
