@@ -42,7 +42,7 @@ import java.util.stream.LongStream;
  * idle. A batch is made of 200-byte rows. CPU time is summed over the nodes, without the JIT.
  */
 public final class ReplicationBenchmark {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int GROUP_COUNT = 19;
   private static final int KEY_BYTES = 60;
   private static final int ROW_BYTES = 200;
@@ -62,7 +62,7 @@ public final class ReplicationBenchmark {
     long startNanos = System.nanoTime();
     Path directory = Files.createTempDirectory("replication-benchmark");
     List<Process> nodes = new ArrayList<>();
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
       var command = new ArrayList<>(List.of("java", "-Xms1g", "-Xmx1g", "-cp"));
       command.addAll(List.of(System.getProperty("java.class.path"), "ReplicationBenchmark"));
       command.addAll(List.of("node", arguments[0], String.valueOf(nodeId), directory.toString()));
@@ -123,7 +123,7 @@ public final class ReplicationBenchmark {
 
   private static void runNode(int basePort, int nodeId, String directory) throws Exception {
     Map<Integer, HostAndPort> addresses = new HashMap<>();
-    for (int id = 0; id < NODE_COUNT; id++) {
+    for (int id = 0; id < CLUSTER_SIZE; id++) {
       addresses.put(id, HostAndPort.fromParts("127.0.0.1", basePort + id));
     }
     Path data = Path.of(directory, "node-" + nodeId);

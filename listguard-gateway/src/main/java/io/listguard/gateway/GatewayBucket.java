@@ -232,15 +232,17 @@ final class GatewayBucket implements S3Backend {
                     Base64.getUrlEncoder()
                         .withoutPadding()
                         .encodeToString(
-                            (staged.key() + "\n" + staged.uploadId())
+                            String.join("\n", staged.key(), staged.uploadId(), key)
                                 .getBytes(StandardCharsets.UTF_8))));
   }
 
   private static MultipartUpload toStagedUpload(MultipartUpload upload) {
     String[] fields =
         new String(Base64.getUrlDecoder().decode(upload.uploadId()), StandardCharsets.UTF_8)
-            .split("\n", 2);
-    if (fields.length != 2 || !fields[0].startsWith(NamespacePath.RESERVED_NAME + "/")) {
+            .split("\n", 3);
+    if (fields.length != 3
+        || !fields[2].equals(upload.key())
+        || !fields[0].startsWith(NamespacePath.RESERVED_NAME + "/")) {
       throw new S3Exception(S3Exception.Code.NO_SUCH_UPLOAD, "No upload " + upload.uploadId());
     }
     return new MultipartUpload(fields[0], fields[1]);

@@ -71,7 +71,7 @@ public record ReconcilerConfig(
   private static final Setting<Long> MAX_SINGLE_COPY_SIZE =
       Setting.ofSize(
           "reconciler.max-single-copy-size",
-          "1GiB",
+          "128MiB",
           "A larger file is copied in parts of this size. Limited to the range 5 MiB to 5 GiB.");
 
   private static final Setting<List<NamespacePath>> EXCLUSIVE_PATHS =

@@ -251,7 +251,7 @@ class ReconcilerTest {
     fixture.world.runFor(LAG.multipliedBy(10));
     assertThat(fixture.getLagViolationCount()).isPositive();
     var status = NodeStatus.newBuilder();
-    for (int nodeId = 0; nodeId < SimulatedCluster.NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < SimulatedCluster.CLUSTER_SIZE; nodeId++) {
       fixture.cluster.getNode(nodeId).services().reconciler().fillStatus(status);
     }
     assertThat(status.getWarningsList()).anyMatch(warning -> warning.startsWith("Lag violation"));

@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
  * network. A test builds its own services of type {@code S} on each node.
  */
 public final class SimulatedCluster<S> {
-  public static final int NODE_COUNT = 3;
+  public static final int CLUSTER_SIZE = 3;
   public static final int PARTITION_COUNT = 3;
   public static final Duration HISTORY_RETENTION = Duration.ofSeconds(60);
 
@@ -69,7 +69,7 @@ public final class SimulatedCluster<S> {
   }
 
   public Node<S> getRandomNode() {
-    return getNode(world.getRandom().nextInt(NODE_COUNT));
+    return getNode(world.getRandom().nextInt(CLUSTER_SIZE));
   }
 
   /** Returns the sequencer followed by the partitions. */
@@ -145,7 +145,7 @@ public final class SimulatedCluster<S> {
   public void injectRandomFault(Duration maxPause) {
     RandomGenerator random = world.getRandom();
     switch (random.nextInt(4)) {
-      case 0 -> restartNode(random.nextInt(NODE_COUNT));
+      case 0 -> restartNode(random.nextInt(CLUSTER_SIZE));
       case 1 ->
           getRandomNode().process().pause(Duration.ofNanos(random.nextLong(maxPause.toNanos())));
       default -> moveRandomLeader();
@@ -169,7 +169,7 @@ public final class SimulatedCluster<S> {
   private List<Node<S>> findQuorum() {
     List<Node<S>> running =
         nodes.values().stream().filter(node -> node.process().canVote()).toList();
-    return running.size() > NODE_COUNT / 2 ? running : List.of();
+    return running.size() > CLUSTER_SIZE / 2 ? running : List.of();
   }
 
   private void electLeader(SimulatedGroup group) {

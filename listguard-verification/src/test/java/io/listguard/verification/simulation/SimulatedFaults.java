@@ -66,7 +66,7 @@ final class SimulatedFaults {
   }
 
   private void injectFault(Kind kind) {
-    int nodeId = random.nextInt(SimulatedCluster.NODE_COUNT);
+    int nodeId = random.nextInt(SimulatedCluster.CLUSTER_SIZE);
     Duration duration =
         switch (kind) {
           // The longest of these outlast the history retention.
