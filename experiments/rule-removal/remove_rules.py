@@ -66,7 +66,8 @@ def run_without_rule(rule: Rule, seed_count: int) -> str:
             check=True,
         )
         run = subprocess.run(
-            ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"]
+            ["timeout", str(60 + 3 * seed_count)]
+            + ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"]
             + ["-Dorg.slf4j.simpleLogger.log.io.listguard=off", "-cp", f"{directory}:{CLASS_PATH}"]
             + ["io.listguard.verification.simulation.SimulationRunner"]
             + ["--threads=1", "--max-failures=1", "0", str(seed_count)],

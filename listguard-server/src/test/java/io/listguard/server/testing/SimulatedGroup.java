@@ -4,6 +4,7 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
+import io.listguard.server.transaction.Periodic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,11 @@ public final class SimulatedGroup {
           latency.get(),
           () -> {
             boolean committed = current == this;
+            if (!committed && world.getRandom().nextBoolean()) {
+              // No follower answers, so the append fails only when the leader steps down.
+              Periodic.ignoreResult(end.thenRun(() -> reply(result, false)));
+              return;
+            }
             if (committed) {
               commitListeners.forEach(listener -> listener.accept(batch));
               committedRows.apply(batch);

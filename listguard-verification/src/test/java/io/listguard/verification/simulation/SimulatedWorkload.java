@@ -8,7 +8,9 @@ import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedProcess;
+import io.listguard.simulator.LoggedRequest;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.History;
@@ -17,6 +19,7 @@ import io.listguard.verification.history.NamespaceEstimate;
 import io.listguard.verification.history.Operation;
 import io.listguard.verification.history.RandomCalls;
 import io.listguard.verification.history.Result;
+import io.listguard.verification.history.Violation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +44,10 @@ final class SimulatedWorkload {
   private final List<Worker> workers = new ArrayList<>();
   private final NamespaceEstimate estimate = new NamespaceEstimate();
   private final IdentityHashMap<Call, Result> pagedResults = new IdentityHashMap<>();
+  private final List<Violation> violations = new ArrayList<>();
   private int nextClientId;
+  private int roundNumber;
+  private boolean stopped;
 
   SimulatedWorkload(
       Deployment deployment, Parameters parameters, History history, RandomCalls calls) {
@@ -58,9 +64,50 @@ final class SimulatedWorkload {
     }
   }
 
-  /** Starts a sequence of calls on every client, whether or not its earlier ones have ended. */
+  /** Starts a sequence of calls on every client, even if its previous call has not returned. */
   void startRound() {
+    roundNumber++;
     workers.forEach(Worker::startSequence);
+  }
+
+  void stop() {
+    roundNumber++;
+    stopped = true;
+  }
+
+  /**
+   * Sometimes changes a path just after a node has read its key, and before the node acts on it.
+   */
+  void interfereWith(LoggedRequest request) {
+    if (roundNumber > 0
+        && !stopped
+        && request.operation() == S3Operation.LIST
+        && random.nextInt(100) < parameters.interferencePercent()) {
+      workers.get(random.nextInt(workers.size())).startMutationOf(request.key());
+    }
+  }
+
+  List<Violation> getViolations() {
+    return violations;
+  }
+
+  /**
+   * A stream must fail if an ancestor was removed since its start, even if the path exists again.
+   */
+  private void checkParentBinding(Call.Put committed, int startIndex, long commitNanos) {
+    history.getOperations().stream()
+        .skip(startIndex)
+        .filter(
+            operation ->
+                operation.result() instanceof Result.Applied
+                    && operation.endNanos() < commitNanos
+                    && committed.path().startsWith(operation.call().path() + "/"))
+        .forEach(
+            operation ->
+                violations.add(
+                    new Violation(
+                        Violation.Kind.NOT_LINEARIZABLE,
+                        "The stream " + committed + " outlived " + operation)));
   }
 
   void restartRandomClient() {
@@ -102,14 +149,7 @@ final class SimulatedWorkload {
     }
 
     void startSequence() {
-      CompletableFuture<Void> sequence = CompletableFuture.completedFuture(null);
-      for (int i = random.nextInt(parameters.maxCallsPerRound()); i >= 0; i--) {
-        sequence =
-            sequence
-                .thenCompose(unused -> process.sleep(Parameters.drawDuration(random, 1, 10)))
-                .thenCompose(unused -> runRandomCall());
-      }
-      tasks.add(sequence);
+      tasks.add(runCalls(random.nextInt(parameters.maxCallsPerRound()) + 1, roundNumber));
       // These can take many rounds, so they do not hold up the sequence.
       if (random.nextInt(3) == 0) {
         tasks.add(sleepRandomly().thenCompose(unused -> listInPages()));
@@ -119,7 +159,35 @@ final class SimulatedWorkload {
       }
     }
 
+    private CompletableFuture<Void> runCalls(int callCount, int round) {
+      return callCount == 0 || round != roundNumber
+          ? CompletableFuture.completedFuture(null)
+          : process
+              .sleep(Parameters.drawDuration(random, 1, 1, 10))
+              .thenCompose(unused -> runRandomCall())
+              .thenCompose(unused -> runCalls(callCount - 1, round));
+    }
+
+    void startMutationOf(String key) {
+      Stream.generate(() -> calls.generateMutation(random))
+          .limit(MAX_CANDIDATE_CALLS)
+          .filter(
+              call ->
+                  ("/" + key + "/").startsWith(call.path() + "/")
+                      && estimate.isLikelyToSucceed(call))
+          .findFirst()
+          .ifPresent(
+              call ->
+                  tasks.add(
+                      process
+                          .sleep(Parameters.drawDuration(random, 10))
+                          .thenCompose(unused -> runCall(call))));
+    }
+
     private CompletableFuture<Void> sleepRandomly() {
+      if (stopped) {
+        return process.sleep(Duration.ZERO);
+      }
       return process.sleep(Parameters.drawDuration(random, 5, 100, 100, 5000, 60_000));
     }
 
@@ -130,7 +198,10 @@ final class SimulatedWorkload {
             api.sendOverlayAsync(
                 OverlayRequest.newBuilder().setStartImport(path).build(), Duration.ofSeconds(5)));
       }
-      Call call = generateCall();
+      return runCall(generateCall());
+    }
+
+    private CompletableFuture<Void> runCall(Call call) {
       return recordCall(
           call,
           () ->
@@ -141,6 +212,10 @@ final class SimulatedWorkload {
     private Call generateCall() {
       if (random.nextInt(100) >= parameters.mutationPercent()) {
         return preferSuccess(() -> calls.generateQuery(random));
+      }
+      if (random.nextInt(40) == 0) {
+        String path = calls.generatePath(random);
+        return new Call.Rename(path, path + "/inside", false);
       }
       return preferSuccess(
           () ->
@@ -169,19 +244,30 @@ final class SimulatedWorkload {
     private CompletableFuture<Void> writeStream() {
       var put = new Call.Put(calls.generatePath(random), calls.generateContent(random), true);
       Function<Upload, CompletableFuture<Void>> endUpload =
-          upload ->
-              random.nextInt(8) == 0
-                  ? upload.abort()
-                  : recordCall(
-                      put, () -> upload.commit().thenApply(unused -> new Result.Applied()));
+          upload -> {
+            int startIndex = history.getOperations().size();
+            return sleepRandomly()
+                .thenCompose(
+                    unused ->
+                        random.nextInt(8) == 0
+                            ? upload.abort()
+                            : recordCall(put, () -> commitStream(put, upload, startIndex)));
+          };
       return ignoreRefusal(
           api.createAsync(put.path(), CreateOptions.OVERWRITE)
               .thenCompose(
                   upload ->
                       upload
                           .write(ByteBuffer.wrap(put.content().toBytes()))
-                          .thenCompose(unused -> sleepRandomly())
                           .thenCompose(unused -> endUpload.apply(upload))));
+    }
+
+    private CompletableFuture<Result> commitStream(Call.Put put, Upload upload, int startIndex) {
+      long commitNanos = deployment.world.nanoTime();
+      return upload
+          .commit()
+          .thenRun(() -> checkParentBinding(put, startIndex, commitNanos))
+          .thenApply(unused -> new Result.Applied());
     }
 
     private CompletableFuture<Void> listInPages() {

@@ -73,15 +73,14 @@ final class Simulation {
     history = new History(world::nanoTime);
     var calls = new RandomCalls("/");
     var bucket =
-        new TestBucket(world, parameters.lag(), parameters.longestRequest(), requests::add);
+        new TestBucket(world, parameters.lag(), parameters.longestRequest(), this::recordRequest);
     bucket
         .getControl()
         .configure(
             Map.of(
                 SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(parameters.lagMode())));
     producer = new DirectProducer(bucket, calls, world.getRandom());
-    producer.writeInitialObjects(history);
-    world.runFor(parameters.lag());
+
     deployment =
         new Deployment(
             world,
@@ -89,6 +88,9 @@ final class Simulation {
             parameters.lag(),
             parameters.longestRequest(),
             parameters.toNodeSettings());
+    // The reconciler starts one lag bound after the cluster.
+    world.runFor(parameters.lag().plusSeconds(3));
+    producer.writeInitialObjects(history);
     pruning =
         new PruningMonitor(deployment, parameters.lag(), requests, producer::wasDeletedDirectly);
     workload = new SimulatedWorkload(deployment, parameters, history, calls);
@@ -109,11 +111,20 @@ final class Simulation {
     return simulation.buildReport(seed);
   }
 
+  private void recordRequest(LoggedRequest request) {
+    requests.add(request);
+    if (workload != null) {
+      workload.interfereWith(request);
+    }
+  }
+
   private void prepareProfile() {
-    readBack();
     if (parameters.profile() == Parameters.Profile.MERGED) {
+      world.runFor(parameters.lag());
+      readBack();
       return;
     }
+    // The store may not list the objects yet, so the import must wait for them.
     sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
     awaitConvergence();
     if (parameters.profile() == Parameters.Profile.FOREIGN_OBJECTS) {
@@ -129,6 +140,7 @@ final class Simulation {
       workload.startRound();
       faults.runRound();
     }
+    workload.stop();
     faults.endFaults();
     world.await(workload.awaitCalls());
   }
@@ -206,6 +218,7 @@ final class Simulation {
   /** A wrong answer is listed first, because it usually causes the other violations. */
   private void checkHistory() {
     List<Operation> operations = workload.getOperations();
+    violations.addAll(workload.getViolations());
     if (parameters.profile() != Parameters.Profile.LAG_PAST_BOUND) {
       violations.addAll(0, pruning.getViolations());
     }
