@@ -78,6 +78,8 @@ def run_without_rule(rule: Rule, seed_count: int) -> str:
         result = f"{int(failure[1]) + 1} | `{failure[2]}`"
     elif run.returncode == 0:
         result = f"over {seed_count} | none"
+    elif run.returncode == 124:
+        result = "unknown | the run hangs"
     else:
         result = f"unknown | exit code {run.returncode}: {(run.stderr + run.stdout)[:100]!r}"
     return f"| `{rule.name}` | {rule.title} | {result} |"

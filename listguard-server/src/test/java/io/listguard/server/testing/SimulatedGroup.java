@@ -50,8 +50,9 @@ public final class SimulatedGroup {
     Term deposed = current;
     current = null;
     if (deposed != null) {
+      int maxDelayMillis = deposed.process.isIsolated() ? 30_000 : 1000;
       deposed.process.schedule(
-          Duration.ofMillis(world.getRandom().nextInt(1000)), deposed::stepDown);
+          Duration.ofMillis(world.getRandom().nextInt(maxDelayMillis)), deposed::stepDown);
     }
   }
 
@@ -87,7 +88,7 @@ public final class SimulatedGroup {
           latency.get(),
           () -> {
             boolean committed = current == this;
-            if (!committed && world.getRandom().nextBoolean()) {
+            if (!committed && (process.isIsolated() || world.getRandom().nextBoolean())) {
               // No follower answers, so the append fails only when the leader steps down.
               Periodic.ignoreResult(end.thenRun(() -> reply(result, false)));
               return;

@@ -47,7 +47,7 @@ final class SimulatedWorkload {
   private final List<Violation> violations = new ArrayList<>();
   private int nextClientId;
   private int roundNumber;
-  private boolean stopped;
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   SimulatedWorkload(
       Deployment deployment, Parameters parameters, History history, RandomCalls calls) {
@@ -72,7 +72,7 @@ final class SimulatedWorkload {
 
   void stop() {
     roundNumber++;
-    stopped = true;
+    stopped.complete(null);
   }
 
   /**
@@ -80,7 +80,7 @@ final class SimulatedWorkload {
    */
   void interfereWith(LoggedRequest request) {
     if (roundNumber > 0
-        && !stopped
+        && !stopped.isDone()
         && request.operation() == S3Operation.LIST
         && random.nextInt(100) < parameters.interferencePercent()) {
       workers.get(random.nextInt(workers.size())).startMutationOf(request.key());
@@ -185,10 +185,10 @@ final class SimulatedWorkload {
     }
 
     private CompletableFuture<Void> sleepRandomly() {
-      if (stopped) {
-        return process.sleep(Duration.ZERO);
-      }
-      return process.sleep(Parameters.drawDuration(random, 5, 100, 100, 5000, 60_000));
+
+      return process
+          .sleep(Parameters.drawDuration(random, 5, 100, 100, 5000, 60_000, 300_000))
+          .runAfterEitherAsync(stopped, () -> {}, process);
     }
 
     private CompletableFuture<Void> runRandomCall() {
