@@ -12,6 +12,10 @@
   <artifactId>listguard-verification</artifactId>
   <description>Workloads, fault injection, the history checker and benchmarks.</description>
 
+  <properties>
+    <excludedGroups>removed-safeguards</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.listguard</groupId>
@@ -50,6 +54,13 @@
           <scope>test</scope>
         </dependency>
       </dependencies>
+    </profile>
+    <profile>
+      <!-- Also runs each scale scenario on a cluster that lacks the safeguard that it tests. -->
+      <id>removed-safeguards</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
     </profile>
   </profiles>
 </project>

@@ -11,6 +11,7 @@ import io.listguard.simulator.LoggedRequest;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.PruningChecker;
 import io.listguard.verification.history.Violation;
+import io.listguard.verification.report.ReportPrinter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileAlreadyExistsException;
@@ -27,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -84,6 +86,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a cluster setting.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Mixin private ReportPrinter reportPrinter = new ReportPrinter();
+
   @Override
   public Integer call() throws IOException {
     if (indexNodeCount < 3 || workerCount < 1) {
@@ -120,8 +124,7 @@ public final class FaultsCommand implements Callable<Integer> {
       MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     PrintWriter output = command.commandLine().getOut();
-    findings.getCounts().forEach((name, count) -> output.println(name + " " + count));
-    output.println("violation_count " + violationCount);
+    reportPrinter.printReport(output, findings.getCounts(), violationCount);
     return violationCount == 0 ? 0 : 1;
   }
 

@@ -72,6 +72,7 @@ public final class ExistingBucketCommand extends ScenarioCommand {
     List<Directory> renamed = run.renameDirectories();
     run.changeAndImport();
     run.checkExclusivePath();
+    context.waitForEmptyBacklog("/warehouse");
     for (Directory directory : renamed) {
       run.checkMoved(directory);
     }
@@ -242,7 +243,7 @@ public final class ExistingBucketCommand extends ScenarioCommand {
 
     void checkMoved(Directory directory) throws IOException {
       String path = getPath(directory);
-      context.waitForEmptyBacklog(path.substring(0, path.lastIndexOf('/')));
+
       checkRenamed(directory);
       context.checkBucket(getRenamedPath(directory));
       checkAnswer("Objects remain under " + path, false, context.hasObjects(directory.prefix()));

@@ -4,6 +4,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.client.ClientBuilder;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
@@ -155,7 +156,7 @@ public final class InterruptedRenameCommand extends ScenarioCommand {
       }
       if (victim == Victim.CLIENT) {
         debugger.resumeNode();
-        context.waitUntil("the coordinator has finished the rename", directory::isRenamed);
+        finishAbandonedRename(directory);
       }
       directory.checkEachRead();
       sleepUninterruptibly(READ_DURATION);
@@ -164,6 +165,22 @@ public final class InterruptedRenameCommand extends ScenarioCommand {
         directory.checkEachRead();
       }
       reads.stop();
+    }
+
+    /**
+     * The coordinator may give up on a rename that has no client. Another client then repeats it.
+     */
+    private void finishAbandonedRename(RenamedDirectory directory) throws IOException {
+      var stopwatch = Stopwatch.createStarted();
+      context.waitUntil(
+          "the coordinator has finished the rename",
+          () ->
+              directory.isRenamed()
+                  || stopwatch.elapsed().compareTo(ClientBuilder.DEFAULT_TIMEOUT) > 0);
+      if (!directory.isRenamed()) {
+        context.incrementCount("repeated_rename_count");
+        readers.find(client -> directory.startRename(client).thenApply(unused -> true)).join();
+      }
     }
 
     /** Loads the coordinator's classes and indexes the parent, so the rename is one transaction. */

@@ -7,6 +7,7 @@ import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.verification.history.Violation;
+import io.listguard.verification.report.ReportPrinter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileAlreadyExistsException;
@@ -16,13 +17,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -50,6 +51,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
   @Option(names = "--index-jvm-option", description = "Adds a JVM option to the index nodes.")
   private List<String> indexJvmOptions = new ArrayList<>();
+
+  @Mixin private ReportPrinter reportPrinter = new ReportPrinter();
 
   /** Returns the cluster settings that the scenario needs. {@code --set} overrides them. */
   Map<String, String> getClusterSettings() {
@@ -110,18 +113,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
       context.logProgress("started a cluster in " + outputDirectory);
       violation = findViolation(context);
       violation.ifPresent(found -> context.logProgress("VIOLATION " + found));
-      context
-          .getFigures()
-          .forEach(
-              (name, value) ->
-                  output.println(
-                      name
-                          + " "
-                          + (value instanceof Double
-                              ? String.format(Locale.ROOT, "%.3f", value.doubleValue())
-                              : value)));
+      reportPrinter.printReport(output, context.getFigures(), violation.stream().count());
     }
-    output.println("violation_count " + violation.stream().count());
+
     if (violation.isEmpty() && directory == null) {
       MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

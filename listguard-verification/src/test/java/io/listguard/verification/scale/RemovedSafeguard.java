@@ -14,8 +14,8 @@ import javassist.CtClass;
 
 /** A Java agent that removes one safeguard from an index node by replacing method bodies. */
 public enum RemovedSafeguard {
-  /** The old name of a rename gets no tombstone. */
-  TOMBSTONES(new Patch("transaction.Transaction", "putTombstone", "clearSlot($1);")),
+  /** Renames and deletes leave no tombstone. */
+  TOMBSTONES(new Patch("transaction.Transaction", "putTombstone", "clearSlot($1); return;")),
 
   /** A tombstone is pruned without checking the claims or the store. */
   PRUNE_VERIFICATION(
@@ -50,7 +50,8 @@ public enum RemovedSafeguard {
     for (Patch patch : valueOf(safeguardName).patches) {
       CtClass type = pool.get("io.listguard.server." + patch.className());
       type.defrost();
-      type.getDeclaredMethod(patch.methodName()).setBody(patch.body());
+      // setBody() would compact the constant pool, which corrupts a record class.
+      type.getDeclaredMethod(patch.methodName()).insertBefore("{" + patch.body() + "}");
       instrumentation.redefineClasses(
           new ClassDefinition(Class.forName(type.getName()), type.toBytecode()));
     }
