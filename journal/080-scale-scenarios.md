@@ -24,3 +24,4 @@ therefore gets a new directory.
 
 A Java agent in the tests replaces method bodies with Javassist. Copies of patched classes were not
 used, because they would drift from the originals.
+Javassist's `setBody` left record classes with a `ClassFormatError`; `insertBefore` with a `return` works.

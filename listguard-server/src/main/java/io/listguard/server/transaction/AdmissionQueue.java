@@ -47,7 +47,7 @@ final class AdmissionQueue {
     }
   }
 
-  private final Lane releases = new Lane(0);
+  private final Lane priority = new Lane(0);
   private final Lane background = new Lane(0);
   private final Map<Long, Lane> directoryLanes = new HashMap<>();
   private final Deque<Lane> rotation = new ArrayDeque<>();
@@ -55,8 +55,8 @@ final class AdmissionQueue {
 
   /** Queues {@code command}, or throws {@code OVERLOADED}. */
   void add(PartitionCommand command, boolean isBackground) {
-    if (command.kind() == PartitionCommand.Kind.RELEASE) {
-      releases.add(command);
+    if (command.kind() == PartitionCommand.Kind.RELEASE || isSplit(command.update())) {
+      priority.add(command);
     } else if (isBackground) {
       checkCapacity(background.weight, MAX_LANE_WEIGHT, "background work");
       background.add(command);
@@ -74,6 +74,11 @@ final class AdmissionQueue {
     }
   }
 
+  /** Behind its directory's writes, each chunk of a split would time out or be refused. */
+  private static boolean isSplit(Update update) {
+    return update.getShardsCount() > 0 && update.getShards(0).getSplitInto() > 0;
+  }
+
   private static void checkCapacity(int weight, int limit, String scope) {
     if (weight >= limit) {
       throw new RequestException(
@@ -84,7 +89,7 @@ final class AdmissionQueue {
 
   List<PartitionCommand> takeBatch() {
     List<PartitionCommand> batch = new ArrayList<>();
-    releases.drainTo(batch, MAX_BATCH_WEIGHT);
+    priority.drainTo(batch, MAX_BATCH_WEIGHT);
     int weight = 0;
     while (weight < MAX_BATCH_WEIGHT && !rotation.isEmpty()) {
       Lane lane = rotation.remove();

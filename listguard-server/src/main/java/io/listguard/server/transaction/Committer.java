@@ -1,8 +1,11 @@
 package io.listguard.server.transaction;
 
 import com.google.common.collect.Lists;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.proto.Commit;
 import io.listguard.server.transaction.proto.Conflict;
 import io.listguard.server.transaction.proto.DirectWrite;
@@ -13,6 +16,7 @@ import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.SlotUpdate;
 import io.listguard.server.transaction.proto.TransactionId;
 import io.listguard.server.transaction.proto.Update;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +29,17 @@ import java.util.concurrent.CompletableFuture;
 final class Committer {
   private static final int MAX_CHUNK_WEIGHT = 1024;
 
+  /** With thousands in flight, all would outlive their locks' timeout and abort. */
+  private static final int MAX_TWO_PHASE_COUNT = 128;
+
+  private static final Duration TWO_PHASE_QUEUE_TIMEOUT = Duration.ofSeconds(3);
+
   private final Scheduler scheduler;
   private final SequencerClient sequencer;
   private final PartitionClient partitions;
   private final TimestampSource timestamps;
   private final LayoutCache layouts;
+  private final ConcurrencyLimiter twoPhaseLimiter;
 
   Committer(
       Scheduler scheduler,
@@ -42,6 +52,7 @@ final class Committer {
     this.partitions = partitions;
     this.timestamps = timestamps;
     this.layouts = layouts;
+    this.twoPhaseLimiter = new ConcurrencyLimiter(scheduler, MAX_TWO_PHASE_COUNT);
   }
 
   TwoPhaseCommit beginTwoPhase(boolean background) {
@@ -68,10 +79,7 @@ final class Committer {
 
   private CompletableFuture<Long> send(
       Map<Integer, Update> updates, Commit.Builder commit, boolean background) {
-    long weight = 0;
-    for (Update update : updates.values()) {
-      weight += PartitionCommand.getWeight(update);
-    }
+    long weight = updates.values().stream().mapToLong(PartitionCommand::getWeight).sum();
     // A move must pass through the sequencer, which announces it to every node.
     if (updates.size() == 1
         && weight <= AdmissionQueue.MAX_BATCH_WEIGHT
@@ -87,6 +95,22 @@ final class Committer {
               PartitionRequest.newBuilder().setBackground(background).setWrite(write))
           .thenApply(PeerResponse::getTimestamp);
     }
+    if (background) {
+      return commitInTwoPhases(updates, commit, weight, /* background= */ true);
+    }
+    long queuedNanos = scheduler.nanoTime();
+    return twoPhaseLimiter.run(
+        () -> {
+          if (scheduler.nanoTime() - queuedNanos > TWO_PHASE_QUEUE_TIMEOUT.toNanos()) {
+            throw new RequestException(
+                ErrorCode.OVERLOADED, "The node has too many two-phase commits; retry later");
+          }
+          return commitInTwoPhases(updates, commit, weight, /* background= */ false);
+        });
+  }
+
+  private CompletableFuture<Long> commitInTwoPhases(
+      Map<Integer, Update> updates, Commit.Builder commit, long weight, boolean background) {
     TwoPhaseCommit transaction = beginTwoPhase(background);
     return transaction.commitAfter(transaction.prepare(splitIntoChunks(updates), weight), commit);
   }

@@ -53,6 +53,19 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void splitPrecedesTheWritesOfItsFullDirectory() {
+    fillLane(1);
+    var shard = ShardUpdate.newBuilder().setDirectoryId(1).setSplitInto(18);
+    Update update = Update.newBuilder().addShards(shard).build();
+    var split =
+        new PartitionCommand(
+            PartitionCommand.Kind.PREPARE, update, batch -> {}, new CompletableFuture<>());
+    queue.add(split, false);
+
+    assertThat(queue.takeBatch()).startsWith(split);
+  }
+
+  @Test
   void totalIsBoundedUntilABatchIsTaken() {
     for (int id = 0;
         id < AdmissionQueue.MAX_FOREGROUND_WEIGHT / AdmissionQueue.MAX_LANE_WEIGHT;
