@@ -10,3 +10,5 @@ direct store access were not reached.
 
 Two causes are likely, and neither was traced. The reconciler copies parts of 1 GiB, and the store client gives up on a
 request after 30 s of silence. The copy's claim also gets a deadline that assumes 16 MiB/s, which is 387 s for this file.
+
+The default part size is now 128 MiB.
