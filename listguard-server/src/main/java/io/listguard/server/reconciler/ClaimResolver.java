@@ -169,6 +169,7 @@ final class ClaimResolver {
   private final class Resolution {
     private final Optional<DirectoryView> view;
     private final ChangeBatch changes;
+    private final Set<String> switchedNames = new HashSet<>();
     private final List<ClaimAttempt> attempts = new ArrayList<>();
     private final List<SettledClaim> interruptedWrites = new ArrayList<>();
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
@@ -218,7 +219,9 @@ final class ClaimResolver {
         retry(settled, view.get().getSlot(name).getEntry().getFile());
       } else if (finding.occupant() == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
-      } else {
+      } else if (switchedNames.add(name)) {
+        // A second switch in this transaction would replace the first and leak its copy. That claim
+        // waits for the next scan, which finds the slot changed.
         endClaim(
             settled,
             ReconcilerMonitor.Event.WRITTEN_OBJECT,
