@@ -62,3 +62,9 @@ These were errors of the checks:
 
 Partitions use one loopback proxy per directed link. Clock jumps, slow syncs and `ENOSPC` come from a small preloaded C library, so the
 product has no fault switch. SIGKILL keeps unsynced writes, so no local fault can show that a sync is missing; `--fault-command` exists for that.
+
+## The longest run so far
+
+`verify faults --seed 1 --duration 18m --workers 24` at commit 0df8511, on a shared 32-vCPU machine: 91 faults, 433,139 checked
+operations (1,179 with an unknown outcome), 167 observed prunes and no violation. At that rate an hour gives about 1.4 million
+operations, so 5 million need more workers or an idle machine.

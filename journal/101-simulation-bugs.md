@@ -29,3 +29,10 @@ conditions. A file that exists only in the store is overwritten while a delete's
 object is deleted and before the new one is copied. A refusal that depends on the store now checks the slots again first.
 
 The first regression test passed without the fix: a first attempt never logs a refusal. The test now ends that attempt with a split.
+
+## 5. A staging object was never deleted
+
+Four of the first 30,000 or so seeds (10472, 26329, 26840 and 30356) did not converge. After a split a file can have two tasks, and each moved
+it out of a cycle to a staging key of its own. Both claims settled together and switched the entry in one transaction, where the second
+write replaced the first. The first copy stayed owned, by no entry. A resolution now switches each name once. Its regression test is
+one of those seeds, so it holds only until the random draws change.

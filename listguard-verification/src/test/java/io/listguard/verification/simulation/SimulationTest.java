@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 150;
 
+  /** Two copies of one file settle together. */
+  private static final long DOUBLE_SWITCH_SEED = 26_329;
+
   @Test
   void fixedSeedsKeepEveryGuarantee() {
     Map<String, Long> totals = new ConcurrentHashMap<>();
     List<String> failures =
-        LongStream.range(0, SEED_COUNT)
+        LongStream.concat(LongStream.range(0, SEED_COUNT), LongStream.of(DOUBLE_SWITCH_SEED))
             .parallel()
             .mapToObj(Simulation::runSeed)
             .peek(
