@@ -26,3 +26,7 @@ deleted. There was no violation, and the bucket converged in 473 s.
 The index's CPU did not change with the listing rate, so writes and thread wake-ups dominate it (entry 009). The run is shorter than
 one file's path through the reconciler, so it does not show whether the backlog levels off. The one changed setting shortens the wait
 for convergence: by default, work under `_temporary` is delayed for 15 minutes.
+
+**A second run**, at 0df8511, asked for 5,000 creates/s and 1,000 listings/s for 160 s while a fault test and the simulation filled the
+same machine. It committed three directories of 100,000 files under readers, deleted one, checked 168,486 listings with no violation,
+and converged in 479 s. It was overloaded: it reached 3,967 creates/s, dropped 217,875 calls, and listing p99 was 1.7 to 5.1 s.
