@@ -36,3 +36,9 @@ Four of the first 30,000 or so seeds (10472, 26329, 26840 and 30356) did not con
 it out of a cycle to a staging key of its own. Both claims settled together and switched the entry in one transaction, where the second
 write replaced the first. The first copy stayed owned, by no entry. A resolution now switches each name once. Its regression test is
 one of those seeds, so it holds only until the random draws change.
+
+## Open: seed 36916 is inconclusive
+
+After that fix, `bin/simulate 0 100000` had reported 50,000 passing seeds when it was stopped. On seed 36916 the checker reached its
+limit of 5 million steps without finding an order that explains one recursive listing of `/`. Whether that is a wrong answer or only a
+hard search has not been determined.
