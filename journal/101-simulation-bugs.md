@@ -42,3 +42,4 @@ one of those seeds, so it holds only until the random draws change.
 After that fix, `bin/simulate 0 100000` had reported 50,000 passing seeds when it was stopped. On seed 36916 the checker reached its
 limit of 5 million steps without finding an order that explains one recursive listing of `/`. Whether that is a wrong answer or only a
 hard search has not been determined.
+A replay with a limit of 200 million steps had no result after 80 s.
