@@ -1,5 +1,6 @@
 package io.listguard.verification;
 
+import io.listguard.verification.scale.LargeDirectoryCommand;
 import io.listguard.verification.scale.NightlyCommand;
 import picocli.CommandLine.Command;
 
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measure a workload.",
     synopsisSubcommandLabel = "WORKLOAD",
-    subcommands = NightlyCommand.class)
+    subcommands = {NightlyCommand.class, LargeDirectoryCommand.class})
 public final class BenchCommand {}

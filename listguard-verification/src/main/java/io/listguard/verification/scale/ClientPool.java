@@ -55,8 +55,13 @@ final class ClientPool implements Closeable {
   /** As {@link #call}, with an empty result for {@code NOT_FOUND}. */
   <T> CompletableFuture<Optional<T>> find(
       Function<ListGuardClient, CompletableFuture<T>> operation) {
+    return toOptional(call(operation));
+  }
+
+  /** Turns {@code NOT_FOUND} into an empty result. */
+  static <T> CompletableFuture<Optional<T>> toOptional(CompletableFuture<T> result) {
     return Futures.recover(
-        call(operation).thenApply(Optional::of),
+        result.thenApply(Optional::of),
         NotAppliedException.class,
         failure ->
             failure.getCode() == ErrorCode.NOT_FOUND

@@ -6,17 +6,37 @@ import io.listguard.client.FileInfo;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The names and bytes of one job's files, computed from a seed. */
 record JobFiles(long seed) {
+  enum NameStyle {
+    SPARK,
+    TRINO,
+    HIVE
+  }
+
+  static JobFiles withStyle(NameStyle style) {
+    long seed;
+    do {
+      seed = ThreadLocalRandom.current().nextLong();
+    } while (drawStyle(new SplittableRandom(seed)) != style);
+    return new JobFiles(seed);
+  }
+
   /** Half of all seeds give Spark's names, 30% Trino's and 20% Hive's. */
+  private static NameStyle drawStyle(RandomGenerator job) {
+    int decile = job.nextInt(10);
+    return decile < 5 ? NameStyle.SPARK : decile < 8 ? NameStyle.TRINO : NameStyle.HIVE;
+  }
+
   String getName(int fileIndex) {
     var job = new SplittableRandom(seed);
-    int style = job.nextInt(10);
+    NameStyle style = drawStyle(job);
     String number = Strings.padStart(Integer.toString(fileIndex), 5, '0');
-    if (style < 5) {
+    if (style == NameStyle.SPARK) {
       return "part-"
           + number
           + "-"
@@ -24,7 +44,7 @@ record JobFiles(long seed) {
           + "-c000.snappy.parquet";
     }
     RandomGenerator file = createRandom(~fileIndex);
-    return style < 8
+    return style == NameStyle.TRINO
         ? "20270108_"
             + job.nextInt(100_000, 240_000)
             + "_"

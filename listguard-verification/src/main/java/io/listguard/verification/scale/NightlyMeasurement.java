@@ -2,8 +2,6 @@ package io.listguard.verification.scale;
 
 import com.google.common.base.Ascii;
 import io.listguard.common.Units;
-import io.listguard.common.ValueType;
-import io.listguard.launcher.ClusterProcess;
 import io.listguard.protocol.wire.ReconcilerStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -113,13 +111,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     Map<String, Double> totals = new LinkedHashMap<>();
     totals.put("entries_per_second", workload.listedEntryCount.doubleValue());
     totals.put("first_listing_bytes_per_second", workload.firstListingByteCount.doubleValue());
-    totals.put("client_cpu_cores", getCpuSeconds(ProcessHandle.current()));
-    for (ClusterProcess process : context.getProcesses()) {
-      totals.merge(
-          ValueType.formatConstant(process.getRole()) + "_cpu_cores",
-          process.findHandle().map(NightlyMeasurement::getCpuSeconds).orElse(0.0),
-          Double::sum);
-    }
+    context.getCpuSeconds().forEach((role, seconds) -> totals.put(role + "_cpu_cores", seconds));
     context
         .getSimulator()
         .getRequestCounts()
@@ -131,10 +123,6 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
         "pruned_tombstones_per_second",
         (double) sumOverNodes(ReconcilerStatus::getPrunedTombstoneCount));
     return totals;
-  }
-
-  private static double getCpuSeconds(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
   private Stream<ReconcilerStatus> getReconcilers() throws IOException {

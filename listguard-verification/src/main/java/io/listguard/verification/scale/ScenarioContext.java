@@ -95,6 +95,23 @@ final class ScenarioContext implements Closeable {
     return cluster.getProcesses();
   }
 
+  /** Returns the CPU time of this process, as {@code client}, and of each role's processes. */
+  Map<String, Double> getCpuSeconds() {
+    Map<String, Double> totals = new LinkedHashMap<>();
+    totals.put("client", getCpuSeconds(ProcessHandle.current()));
+    for (ClusterProcess process : cluster.getProcesses()) {
+      totals.merge(
+          ValueType.formatConstant(process.getRole()),
+          process.findHandle().map(ScenarioContext::getCpuSeconds).orElse(0.0),
+          Double::sum);
+    }
+    return totals;
+  }
+
+  private static double getCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+
   ClusterProcess getProcess(String name) {
     return cluster.getProcess(name);
   }

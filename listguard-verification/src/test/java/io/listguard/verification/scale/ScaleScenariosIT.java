@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.listguard.common.Units;
+import io.listguard.verification.BenchCommand;
 import io.listguard.verification.VerifyCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -89,14 +90,25 @@ class ScaleScenariosIT {
         .assertFailed("expected direct of length");
   }
 
+  @Test
+  void largeDirectoryBenchmarkPasses() {
+    runCommand(
+            new BenchCommand(), "large-directory", "--files=500", "--warm-up=0s", "--duration=1s")
+        .assertPassed("new_readers_hive_last_ms", "commits_at_50_p99_ms", "checked_create_count");
+  }
+
   private String removeSafeguard(RemovedSafeguard safeguard) throws IOException {
     return "--index-jvm-option=" + safeguard.createAgentOption(directory);
   }
 
   private Outcome runScenario(String... arguments) {
+    return runCommand(new VerifyCommand(), arguments);
+  }
+
+  private Outcome runCommand(Object command, String... arguments) {
     var output = new StringWriter();
     int exitStatus =
-        new CommandLine(new VerifyCommand())
+        new CommandLine(command)
             .registerConverter(Duration.class, Units::parseDuration)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOut(new PrintWriter(output))
