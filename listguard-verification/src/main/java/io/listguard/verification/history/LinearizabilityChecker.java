@@ -7,10 +7,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -26,6 +27,11 @@ import java.util.SplittableRandom;
  * agrees with it. Its cost is exponential only in the number of concurrent mutations, where one
  * with an unknown outcome stays concurrent for the rest of the history. A hash collision can prune
  * a valid order, but cannot make a wrong history pass.
+ *
+ * <p>Two reductions keep many concurrent writers of one path tractable, and lose no valid order. Of
+ * several enabled mutations with the same call, only the one with the earliest deadline is tried,
+ * because swapping it with a later one keeps an order valid. And no mutation may remove a file
+ * version that an unordered query returned.
  */
 public final class LinearizabilityChecker {
   /** Bounds the search to about 300 MB of memoized states. */
@@ -34,11 +40,13 @@ public final class LinearizabilityChecker {
   private static final int MAX_REPORTED_ENTRIES = 10;
 
   /**
+   * @param call the call of {@code operation} after {@link FileVersions#normalizeCall}
    * @param deadlineNanos the latest time at which {@code operation} can take effect
-   * @param hash a random value that stands for {@code operation} in {@code orderedSetHash}
+   * @param id for an answered operation, a random value that stands for it in {@code
+   *     orderedSetHash}; otherwise its index in {@code orderedUnknowns}
    */
   private record Step(
-      int index, Operation operation, long deadlineNanos, long hash, long listingDigest) {
+      int index, Operation operation, Call call, long deadlineNanos, long id, long listingDigest) {
     boolean changesState() {
       return operation.result() instanceof Result.Applied || !operation.result().isAnswer();
     }
@@ -48,10 +56,13 @@ public final class LinearizabilityChecker {
 
   private final ModelTree tree = new ModelTree();
   private final NamespaceModel model = new NamespaceModel(tree);
+  private final FileVersions versions;
   private final List<Step> steps = new ArrayList<>();
   private final BitSet ordered = new BitSet();
   private final Deque<Choice> choices = new ArrayDeque<>();
-  private final Set<Long> visitedStates = new HashSet<>();
+  private final VisitedStates visitedStates = new VisitedStates();
+  private BitSet orderedUnknowns = new BitSet();
+  private int unknownCount;
   private long orderedSetHash;
   private int unorderedAnswerCount;
   private long latestFailureNanos = Long.MIN_VALUE;
@@ -59,10 +70,13 @@ public final class LinearizabilityChecker {
 
   private LinearizabilityChecker(List<Operation> operations) {
     var random = new SplittableRandom(0);
-    operations.stream()
-        .filter(LinearizabilityChecker::isRelevant)
-        .sorted(Comparator.comparingLong(Operation::startNanos))
-        .forEachOrdered(operation -> addStep(operation, random.nextLong()));
+    List<Operation> sorted =
+        operations.stream()
+            .filter(LinearizabilityChecker::isRelevant)
+            .sorted(Comparator.comparingLong(Operation::startNanos))
+            .toList();
+    versions = new FileVersions(sorted);
+    sorted.forEach(operation -> addStep(operation, random.nextLong()));
   }
 
   /** Checks a history that starts with an empty namespace. */
@@ -91,14 +105,22 @@ public final class LinearizabilityChecker {
     }
     boolean answered = operation.result().isAnswer();
     long deadlineNanos = answered ? operation.endNanos() : Long.MAX_VALUE;
-    steps.add(new Step(steps.size(), operation, deadlineNanos, hash, listingDigest));
+    Call call = versions.normalizeCall(operation.call());
+    steps.add(
+        new Step(
+            steps.size(),
+            operation,
+            call,
+            deadlineNanos,
+            answered ? hash : unknownCount++,
+            listingDigest));
     unorderedAnswerCount += answered ? 1 : 0;
   }
 
   private Optional<Violation> searchOrder(long stepLimit) {
     Iterator<Step> candidates = findCandidates();
     while (unorderedAnswerCount > 0) {
-      if (visitedStates.size() > stepLimit) {
+      if (visitedStates.getVisitCount() > stepLimit) {
         return Optional.of(
             new Violation(
                 Violation.Kind.INCONCLUSIVE,
@@ -125,22 +147,42 @@ public final class LinearizabilityChecker {
   private boolean tryStep(Step step, Iterator<Step> alternatives) {
     int savepoint = tree.getSavepoint();
     if (step.changesState()) {
-      boolean applied = model.executeCall(step.operation().call()) instanceof Result.Applied;
-      if (!applied || !visitedStates.add(tree.getStateHash() ^ orderedSetHash ^ step.hash())) {
+      boolean applied = model.executeCall(step.call()) instanceof Result.Applied;
+      if (!applied || findReaderOfRemovedFile(savepoint).isPresent()) {
         tree.rollBackTo(savepoint);
         return false;
       }
     }
     toggleOrdered(step);
+    if (step.changesState()
+        && !visitedStates.addState(tree.getStateHash() ^ orderedSetHash, orderedUnknowns)) {
+      toggleOrdered(step);
+      tree.rollBackTo(savepoint);
+      return false;
+    }
     choices.push(new Choice(step, savepoint, alternatives));
     return true;
   }
 
+  /** Finds an unordered query that returned a file version removed since {@code savepoint}. */
+  private Optional<Step> findReaderOfRemovedFile(int savepoint) {
+    for (Content removed : tree.findRemovedFiles(savepoint)) {
+      Integer readerIndex = versions.getLastReaderIndex(removed);
+      if (readerIndex != null && !ordered.get(readerIndex)) {
+        return Optional.of(steps.get(readerIndex));
+      }
+    }
+    return Optional.empty();
+  }
+
   private void toggleOrdered(Step step) {
     ordered.flip(step.index());
-    orderedSetHash ^= step.hash();
     if (step.operation().result().isAnswer()) {
+      orderedSetHash ^= step.id();
       unorderedAnswerCount += ordered.get(step.index()) ? -1 : 1;
+    } else {
+      orderedUnknowns = (BitSet) orderedUnknowns.clone();
+      orderedUnknowns.flip((int) step.id());
     }
   }
 
@@ -151,8 +193,13 @@ public final class LinearizabilityChecker {
         return List.of(step).iterator();
       }
     }
-    enabled.removeIf(step -> !step.changesState());
-    return enabled.iterator();
+    Map<Call, Step> mutations = new LinkedHashMap<>();
+    for (Step step : enabled) {
+      if (step.changesState()) {
+        mutations.putIfAbsent(step.call(), step);
+      }
+    }
+    return List.copyOf(mutations.values()).iterator();
   }
 
   /** Returns the unordered steps that no unordered step precedes, earliest deadline first. */
@@ -194,8 +241,13 @@ public final class LinearizabilityChecker {
     }
     int savepoint = tree.getSavepoint();
     Result expected = model.executeCall(operation.call());
-    tree.rollBackTo(savepoint);
     latestFailureNanos = operation.endNanos();
+    Optional<Step> staleReader = findReaderOfRemovedFile(savepoint);
+    if (staleReader.isPresent()) {
+      operation = staleReader.get().operation();
+      expected = model.executeCall(operation.call());
+    }
+    tree.rollBackTo(savepoint);
     latestFailure =
         "No order explains %s of client %d at %d..%d: %s"
             .formatted(

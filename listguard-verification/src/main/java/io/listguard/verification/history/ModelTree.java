@@ -3,9 +3,12 @@ package io.listguard.verification.history;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +94,21 @@ final class ModelTree {
 
   int getSavepoint() {
     return undoLog.size();
+  }
+
+  /** Returns the contents that were deleted or overwritten, not moved, since {@code savepoint}. */
+  List<Content> findRemovedFiles(int savepoint) {
+    List<Change> fileChanges =
+        undoLog.subList(savepoint, undoLog.size()).stream()
+            .filter(change -> !change.key().endsWith("/"))
+            .toList();
+    Set<@Nullable Content> retained = new HashSet<>();
+    fileChanges.forEach(change -> retained.add(entries.get(change.key())));
+    return fileChanges.stream()
+        .map(Change::previous)
+        .filter(Objects::nonNull)
+        .filter(content -> !retained.contains(content))
+        .toList();
   }
 
   void rollBackTo(int savepoint) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
@@ -12,14 +14,39 @@ import net.jqwik.api.statistics.Statistics;
 class GeneratedHistoryTest {
   @Property(tries = 50, seed = "1")
   void acceptsSequentialExecutionWithWidenedIntervals(@ForAll long seed) {
-    List<Operation> operations = generateHistory(new SplittableRandom(seed), 1000, 200);
+    List<Operation> operations =
+        generateHistory(new SplittableRandom(seed), 1000, 200, new RandomCalls("/")::generateCall);
     assertThat(LinearizabilityChecker.checkHistory(operations)).isEmpty();
   }
 
   @Property(tries = 2000, seed = "2")
   void agreesWithExhaustiveSearchAfterOneOperationIsMoved(@ForAll long seed) {
+    compareWithExhaustiveSearch(seed, 10, 8, new RandomCalls("/")::generateCall);
+  }
+
+  @Property(tries = 5000, seed = "3")
+  void agreesWithExhaustiveSearchOnRepeatedCallsAndLengths(@ForAll long seed) {
+    compareWithExhaustiveSearch(seed, 8, 4, GeneratedHistoryTest::generateContendedCall);
+  }
+
+  private static Call generateContendedCall(RandomGenerator random) {
+    return switch (random.nextInt(9)) {
+      case 0, 1, 2 -> new Call.Put("/a", new Content(random.nextInt(2), random.nextInt(5)), true);
+      case 3, 4 -> new Call.Delete("/a", false);
+      case 5 -> new Call.Rename("/a", "/b", true);
+      case 6 -> new Call.Read("/a");
+      default -> new Call.ListDirectory("/", false);
+    };
+  }
+
+  private static void compareWithExhaustiveSearch(
+      long seed,
+      int operationCount,
+      int unknownInterval,
+      Function<RandomGenerator, Call> callGenerator) {
     var random = new SplittableRandom(seed);
-    List<Operation> operations = generateHistory(random, 10, 8);
+    List<Operation> operations =
+        generateHistory(random, operationCount, unknownInterval, callGenerator);
     Operation moved = operations.remove(random.nextInt(operations.size()));
     long startNanos = random.nextLong(-100, 200);
     operations.add(new Operation(0, startNanos, startNanos + 1, moved.call(), moved.result()));
@@ -33,12 +60,14 @@ class GeneratedHistoryTest {
 
   /** About six calls overlap, and one in {@code unknownInterval} loses its result. */
   private static List<Operation> generateHistory(
-      SplittableRandom random, int operationCount, int unknownInterval) {
+      SplittableRandom random,
+      int operationCount,
+      int unknownInterval,
+      Function<RandomGenerator, Call> callGenerator) {
     var model = new NamespaceModel(new ModelTree());
-    var calls = new RandomCalls("/");
     List<Operation> operations = new ArrayList<>();
     for (int i = 0; i < operationCount; i++) {
-      Call call = calls.generateCall(random);
+      Call call = callGenerator.apply(random);
       Result result = new Result.Unknown();
       if (random.nextInt(unknownInterval) != 0) {
         result = model.executeCall(call);
