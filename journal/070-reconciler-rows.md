@@ -15,7 +15,7 @@ The row of a client's staging object is in the partition of the commit, so a cre
 its task) and needs no extra round trip. The row lives until the object's delete is acknowledged. Dropping it once a
 LIST shows the lease's prefix empty was rejected: one stale LIST would make a committed object look abandoned. The price
 is that the sweep deletes some lingering objects a second time, and that a client which commits one staging key in two
-partitions is not refused.
+partitions was not refused (fixed in [101](101-simulation-bugs.md)).
 
 ## Queues
 

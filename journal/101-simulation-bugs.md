@@ -1,6 +1,6 @@
 # Bugs found while building the simulation
 
-Each has a test in `RegressionTest` that fails on the code before its fix. All were suspected from reading the code; the
+The first four have tests in `RegressionTest` that fail on the code before their fixes. They were suspected from reading the code; the
 simulation found the first by itself, at the 55th seed. Seed numbers change with every commit that draws a random number.
 
 ## 1. A batch refused to replace an empty directory
@@ -37,9 +37,42 @@ it out of a cycle to a staging key of its own. Both claims settled together and 
 write replaced the first. The first copy stayed owned, by no entry. A resolution now switches each name once. Its regression test is
 one of those seeds, so it holds only until the random draws change.
 
-## Open: seed 36916 is inconclusive
+## 6. The checker could not decide seed 36916
 
-After that fix, `bin/simulate 0 100000` had reported 50,000 passing seeds when it was stopped. On seed 36916 the checker reached its
-limit of 5 million steps without finding an order that explains one recursive listing of `/`. Whether that is a wrong answer or only a
-hard search has not been determined.
-A replay with a limit of 200 million steps had no result after 80 s.
+After that fix, 50,000 seeds passed, and on seed 36916 the checker reached its limit of 5 million states at one recursive listing.
+The listing was right. The history has about 100 concurrent mutations of one path, half of them unanswered, and the search
+tried their subsets. It is saved for `ContendedHistoryTest`.
+
+| search | result |
+| --- | --- |
+| A limit of 200 million states | No result after 80 s. |
+| Only the earliest of equal calls is tried, puts that no query returned count as equal, and no mutation may remove a version that an unordered query returned | Passes that listing, and is stuck at the next after 200,000 states. |
+| **Also skips a state that was visited with fewer unanswered mutations ordered** | A valid order after 10,716 states. |
+
+Ordering the search by the index's commit log was rejected, because runs on real processes have no such log.
+`GeneratedHistoryTest` compares the reductions with an exhaustive search.
+
+## 7. One staging key could be committed to two paths
+
+Found by reading. A key's ownership row is in the partition of its commit, so a second `commitStagedAsync` in another partition
+succeeded, and the first file's copy then released the second file's bytes. The test is in `ReconcilerTest`.
+
+| option | cost |
+| --- | --- |
+| Keep every ownership row in a partition derived from the key | Nearly every create becomes two-phase. |
+| Count references before deleting | A read in every partition per file, and no delete until the lease ends. |
+| **The keys of `put` and `create` contain a hash of their path. Any other key is recorded in its lease's row.** | 8 bytes per key. Only the second kind, which the gateway's multipart uploads use, is two-phase. |
+
+The client never returns a key of the first kind from a write, and commits it at most once. A different client that commits one again
+at its own path, under a new request id, is stopped only while the ownership row is in the same partition.
+
+## 8. A repeated import dropped an acknowledged file
+
+Found by reading. With lag past the bound, one listing shows a copy, the entry switches to it, and both of an import's listings miss it
+or show the object that it replaced. No number of reads can tell that from a direct change, so more checks were rejected.
+
+- An entry now stores its copy's date, and neither an import nor `fsck --repair` changes it to an older object.
+- An import reports a missing copy and leaves the entry. Removing it takes a delete or `fsck --repair`.
+- Removing the entry of a directly written object left a tombstone, which hid the object for good if it showed again. It now leaves none.
+
+The three tests are in `ReconcilerTest`.

@@ -21,7 +21,8 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
   private static final StagedObject EMPTY =
       new StagedObject("", 0, "d41d8cd98f00b204e9800998ecf8427e");
 
-  CompletableFuture<StagedObject> stage(ByteBuffer content, ObjectMetadata metadata) {
+  CompletableFuture<StagedObject> stage(
+      NamespacePath path, ByteBuffer content, ObjectMetadata metadata) {
     if (!content.hasRemaining()) {
       return completedFuture(EMPTY);
     }
@@ -29,7 +30,7 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
     ObjectStore objects = store.get();
     Futures.forward(
         leases
-            .allocateKey(staged)
+            .allocateKey(path, staged)
             .thenCompose(
                 key ->
                     objects

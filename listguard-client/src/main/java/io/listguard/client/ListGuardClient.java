@@ -162,7 +162,7 @@ public final class ListGuardClient implements AutoCloseable {
   private CompletableFuture<FileInfo> stageAndCommit(
       NamespacePath path, byte[] content, CreateOptions options) {
     return creator
-        .stage(ByteBuffer.wrap(content), options.metadata())
+        .stage(path, ByteBuffer.wrap(content), options.metadata())
         .thenCompose(object -> creator.commit(path, null, object, options));
   }
 
@@ -187,9 +187,10 @@ public final class ListGuardClient implements AutoCloseable {
    * {@code upload} completes.
    */
   public CompletableFuture<String> allocateStagingKeyAsync(CompletableFuture<?> upload) {
-    return Calls.start(() -> creator.leases().allocateKey(upload));
+    return Calls.start(() -> creator.leases().allocateUnboundKey(upload));
   }
 
+  /** Fails with {@code PERMISSION_DENIED} if the key has already been committed, to any path. */
   public CompletableFuture<FileInfo> commitStagedAsync(
       String path, StagedObject object, CreateOptions options) {
     return callWithNewPath(path, parsed -> creator.commit(parsed, null, object, options));

@@ -8,6 +8,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.UploadedPart;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import java.nio.ByteBuffer;
@@ -28,9 +29,11 @@ final class PartUploader {
   private final Queue<CompletableFuture<ByteBuffer>> busyBuffers = new ArrayDeque<>();
   private long length;
 
-  PartUploader(ObjectStore store, UploadLeases leases, ObjectMetadata metadata) {
+  PartUploader(
+      ObjectStore store, UploadLeases leases, NamespacePath path, ObjectMetadata metadata) {
     this.store = store;
-    upload = leases.allocateKey(ended).thenCompose(key -> store.createUpload(key, metadata, null));
+    upload =
+        leases.allocateKey(path, ended).thenCompose(key -> store.createUpload(key, metadata, null));
   }
 
   /** Takes {@code content} and returns an empty buffer of the same capacity once one is free. */

@@ -98,7 +98,7 @@ public final class Upload {
       return completedFuture(false);
     }
     if (parts == null) {
-      parts = new PartUploader(creator.store().get(), creator.leases(), options.metadata());
+      parts = new PartUploader(creator.store().get(), creator.leases(), path, options.metadata());
     }
     return parts.addPart(buffer.duplicate().flip()).thenApply(this::replaceBuffer);
   }
@@ -114,7 +114,7 @@ public final class Upload {
     ByteBuffer content = buffer.flip();
     PartUploader uploader = markEnded();
     return uploader == null
-        ? creator.stage(content, options.metadata())
+        ? creator.stage(path, content, options.metadata())
         : abortOnFailure(Futures.call(() -> uploader.complete(content)), uploader::abort);
   }
 

@@ -3,12 +3,13 @@ package io.listguard.client;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,15 +32,25 @@ final class UploadLeases {
     this.scheduler = sender.getScheduler();
   }
 
-  /** Returns a new key, and renews its lease until {@code upload} completes. */
-  CompletableFuture<String> allocateKey(CompletableFuture<?> upload) {
-    return getLease()
-        .thenApply(
-            lease -> {
-              scheduleRenewal(lease, upload);
-              return lease.getKeyPrefix()
-                  + HexFormat.of().toHexDigits(scheduler.getRandom().nextLong());
-            });
+  /** Returns a new key for {@code path}, and renews its lease until {@code upload} completes. */
+  CompletableFuture<String> allocateKey(NamespacePath path, CompletableFuture<?> upload) {
+    return createKey(getLease(), path, upload);
+  }
+
+  /** Returns a key for any one path. Its commit updates its lease's row, so it shares no lease. */
+  CompletableFuture<String> allocateUnboundKey(CompletableFuture<?> upload) {
+    return createKey(requestLease(0), null, upload);
+  }
+
+  private CompletableFuture<String> createKey(
+      CompletableFuture<UploadLease> grantedLease,
+      @Nullable NamespacePath path,
+      CompletableFuture<?> upload) {
+    return grantedLease.thenApply(
+        lease -> {
+          scheduleRenewal(lease, upload);
+          return lease.getKeyPrefix() + StagingKeySuffix.createSuffix(scheduler.getRandom(), path);
+        });
   }
 
   /** Makes the next key use a new lease. */

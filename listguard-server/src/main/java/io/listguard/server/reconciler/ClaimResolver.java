@@ -49,7 +49,8 @@ final class ClaimResolver {
     }
   }
 
-  private record Finding(SettledClaim settled, Occupant occupant, String etag) {}
+  private record Finding(
+      SettledClaim settled, Occupant occupant, String etag, Instant lastModified) {}
 
   private final ReconcilerContext context;
   private final Schema schema;
@@ -132,7 +133,7 @@ final class ClaimResolver {
   private CompletableFuture<Finding> identifyOccupant(
       SettledClaim settled, @Nullable ObjectSummary object) {
     if (object == null) {
-      return completedFuture(new Finding(settled, Occupant.NONE, ""));
+      return completedFuture(new Finding(settled, Occupant.NONE, "", Instant.EPOCH));
     }
     boolean emptyMarker = object.key().endsWith("/") && object.size() == 0;
     CompletableFuture<Boolean> expected =
@@ -147,7 +148,12 @@ final class ClaimResolver {
                             && head.get().summary().etag().equals(object.etag())
                             && ObjectWriter.hasStamp(head.get(), settled.claim()));
     return expected.thenApply(
-        ours -> new Finding(settled, ours ? Occupant.EXPECTED : Occupant.FOREIGN, object.etag()));
+        ours ->
+            new Finding(
+                settled,
+                ours ? Occupant.EXPECTED : Occupant.FOREIGN,
+                object.etag(),
+                object.lastModified()));
   }
 
   /** {@code findings} are either all deletes, or all writes for one directory. */
@@ -325,6 +331,7 @@ final class ClaimResolver {
               .setFile(
                   entry.getFile().toBuilder()
                       .setObjectKey(key)
+                      .setCopyEpochSecond(finding.lastModified().getEpochSecond())
                       .setObjectEtag(getStoredEtag(entry.getFile(), finding)))
               .build());
       context.recorder().releaseFile(transaction, slot, entry.getFile());

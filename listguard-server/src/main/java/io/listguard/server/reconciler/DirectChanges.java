@@ -10,6 +10,7 @@ import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Lets an import pick up objects that were deleted or overwritten in the bucket.
  *
  * <p>Invariant: an entry changes only if its object is at its natural key, two listings a lag bound
- * apart disagree with it, and its version is unchanged. No object is deleted.
+ * apart disagree with it, and its version is unchanged. No object is deleted. Lag past the bound
+ * can deceive both listings, so an entry never changes to an older object, and an entry whose
+ * object the reconciler wrote is reported instead of removed.
  */
 record DirectChanges(ReconcilerContext context) {
   /** Makes the first check for a {@code page} of entries, and queues the second. */
@@ -73,23 +76,48 @@ record DirectChanges(ReconcilerContext context) {
             observation -> {
               for (PendingSlot suspect : suspects) {
                 ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
-                changes.add(
-                    suspect.row(),
-                    transaction -> resolveSuspect(transaction, view, suspect, object));
+                resolveSuspect(view, suspect, object, changes);
               }
             });
   }
 
   private void resolveSuspect(
-      Transaction transaction,
       DirectoryView view,
       PendingSlot suspect,
-      @Nullable ObjectSummary object) {
-    suspect.row().delete(transaction);
-    if (!matchesEntry(object, view.getSlot(suspect.name()))) {
-      view.requireUnchanged(transaction, suspect.name());
-      applyChange(transaction, view, suspect.name(), object);
+      @Nullable ObjectSummary object,
+      ChangeBatch changes) {
+    Slot slot = view.getSlot(suspect.name());
+    boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
+    if (matchesEntry(object, slot)) {
+      changes.deleteRow(suspect.row());
+    } else if (object != null && predatesEntry(object, slot)) {
+      context
+          .monitor()
+          .reportLagViolation("the store shows an old version of '" + object.key() + "'");
+      changes.deleteRow(suspect.row());
+    } else if (object == null && copied) {
+      suspect.reportProblem(
+          context, changes, Problems.describeMissingObject(view.prefix() + suspect.name()));
+    } else {
+      changes.add(
+          suspect.row(),
+          transaction -> {
+            suspect.row().delete(transaction);
+            view.requireUnchanged(transaction, suspect.name());
+            applyChange(transaction, view, suspect.name(), object);
+          });
     }
+  }
+
+  /** Returns whether {@code object} is older than the one that the entry refers to. */
+  static boolean predatesEntry(ObjectSummary object, Slot slot) {
+    long copyEpochSecond = slot.getEntry().getFile().getCopyEpochSecond();
+    return object
+        .lastModified()
+        .isBefore(
+            copyEpochSecond == 0
+                ? Instant.ofEpochMilli(slot.getEntry().getModificationTimeMillis())
+                : Instant.ofEpochSecond(copyEpochSecond));
   }
 
   /** Makes the file {@code name} follow its natural key, which has {@code object} or nothing. */
@@ -99,7 +127,12 @@ record DirectChanges(ReconcilerContext context) {
     if (object != null) {
       transaction.putEntry(slot, StoreView.toFile(object, ObjectMetadata.EMPTY));
     } else {
-      transaction.putTombstone(slot);
+      if (view.merged()) {
+        transaction.putTombstone(slot);
+      } else {
+        // A tombstone would hide the object from later imports if the store showed it again.
+        transaction.clearSlot(slot);
+      }
       context.schema().locateOwned(view.prefix() + name).delete(transaction);
       context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
     }

@@ -7,20 +7,21 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ascii;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.UploadLease;
+import io.listguard.server.namespace.Position;
 import io.listguard.server.reconciler.proto.Lease;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Rows;
-import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 
 /**
  * Issues upload leases and checks the staging keys that clients commit.
@@ -28,10 +29,13 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * <p>Invariant: no staging key is committed after its lease row is deleted. A lease id is a
  * directory id that no directory has, so the revocation is announced as a move and the commit's
  * path check covers it, with no read on the path of a create.
+ *
+ * <p>A staging key is committed to one path only. A key that is bound to a path needs no read for
+ * that. Any other is recorded in its lease's row by its commit, and so is committed only once.
  */
 final class LeaseService {
   private static final int MAX_CACHED_LEASES = 100_000;
-  private static final int RECENT_KEY_COUNT = 1 << 16;
+  private static final int MAX_UNBOUND_KEYS_PER_LEASE = 10_000;
 
   private record CachedLease(String principal, long readTimestamp) {}
 
@@ -41,9 +45,6 @@ final class LeaseService {
   private final StagingKeys stagingKeys;
   private final Cache<Long, CachedLease> cache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_LEASES).executor(Runnable::run).build();
-
-  /** Hashes of recently checked keys. Only a key that is checked again is worth a read. */
-  private final AtomicLongArray recentKeyHashes = new AtomicLongArray(RECENT_KEY_COUNT);
 
   LeaseService(Scheduler scheduler, Index index, ReconcilerConfig config) {
     this.scheduler = scheduler;
@@ -59,12 +60,28 @@ final class LeaseService {
         .takeTimestamp()
         .thenCompose(
             timestamp -> {
-              CompletableFuture<Long> grantedId =
-                  leaseId == 0
-                      ? index.allocateNumbers(1).thenApply(this::createLeaseId)
-                      : requireLease(transaction, leaseId, principal, timestamp)
-                          .thenApply(unused -> leaseId);
-              return grantedId.thenCompose(id -> writeLease(transaction, id, principal, timestamp));
+              long expiry = timestamp + duration.toNanos();
+              if (leaseId == 0) {
+                var lease =
+                    Lease.newBuilder().setPrincipal(principal).setExpiryTimestamp(expiry).build();
+                return index
+                    .allocateNumbers(1)
+                    .thenApply(this::createLeaseId)
+                    .thenCompose(
+                        id -> {
+                          Schema.locateById(Table.UPLOAD_LEASE, id).put(transaction, lease);
+                          return commitLease(transaction, id);
+                        });
+              }
+              return requireLease(transaction, leaseId, principal, timestamp)
+                  .thenCompose(
+                      unused ->
+                          updateLease(
+                              transaction,
+                              leaseId,
+                              timestamp,
+                              lease -> lease.setExpiryTimestamp(expiry)))
+                  .thenCompose(unused -> commitLease(transaction, leaseId));
             });
   }
 
@@ -73,13 +90,7 @@ final class LeaseService {
     return DirectoryIds.create(number, /* backed= */ false, partition);
   }
 
-  private CompletableFuture<UploadLease> writeLease(
-      Transaction transaction, long leaseId, String principal, long timestamp) {
-    var lease =
-        Lease.newBuilder()
-            .setPrincipal(principal)
-            .setExpiryTimestamp(timestamp + duration.toNanos());
-    Schema.locateById(Table.UPLOAD_LEASE, leaseId).put(transaction, lease.build());
+  private CompletableFuture<UploadLease> commitLease(Transaction transaction, long leaseId) {
     var reply =
         UploadLease.newBuilder()
             .setLeaseId(leaseId)
@@ -90,7 +101,11 @@ final class LeaseService {
 
   /** See {@link NamespaceListener#checkUpload}. It also records that the object is owned. */
   CompletableFuture<Void> checkUpload(
-      Transaction transaction, SlotKey slot, String objectKey, String principal, long timestamp) {
+      Transaction transaction,
+      Position position,
+      String objectKey,
+      String principal,
+      long timestamp) {
     if (objectKey.isEmpty()) {
       return completedFuture(null);
     }
@@ -98,22 +113,57 @@ final class LeaseService {
         stagingKeys
             .parseLeaseId(objectKey)
             .orElseThrow(() -> createKeyError(objectKey, "is not a staging key of this cluster"));
-    var owned = new RowAddress(transaction.getPartition(slot), Schema.getOwnedKey(objectKey));
+    if (StagingKeySuffix.isBound(objectKey)
+        && !StagingKeySuffix.isBoundTo(objectKey, position.toPath())) {
+      throw createKeyError(objectKey, "is bound to a path other than " + position.toPath());
+    }
+    var owned =
+        new RowAddress(
+            transaction.getPartition(position.toSlotKey()), Schema.getOwnedKey(objectKey));
     owned.requireAbsent(transaction);
     owned.putEmpty(transaction);
     CompletableFuture<Void> checked = requireLease(transaction, leaseId, principal, timestamp);
-    int hash = objectKey.hashCode();
-    if (recentKeyHashes.getAndSet(Math.floorMod(hash, RECENT_KEY_COUNT), hash) != hash) {
+    if (StagingKeySuffix.isBound(objectKey)) {
       return checked;
     }
-    return checked
-        .thenCompose(unused -> index.getRow(owned.partition(), owned.key(), timestamp))
+    return checked.thenCompose(
+        unused ->
+            updateLease(
+                transaction, leaseId, timestamp, lease -> addCommittedKey(lease, objectKey)));
+  }
+
+  private static void addCommittedKey(Lease.Builder lease, String objectKey) {
+    long randomPart = StagingKeySuffix.parseRandomPart(objectKey);
+    if (lease.getCommittedKeysList().contains(randomPart)) {
+      throw createKeyError(objectKey, "has already been committed");
+    }
+    if (lease.getCommittedKeysCount() >= MAX_UNBOUND_KEYS_PER_LEASE) {
+      throw createKeyError(
+          objectKey,
+          "exceeds the limit of "
+              + MAX_UNBOUND_KEYS_PER_LEASE
+              + " keys without a path hash per lease");
+    }
+    lease.addCommittedKeys(randomPart);
+  }
+
+  private CompletableFuture<Void> updateLease(
+      Transaction transaction, long leaseId, long timestamp, Consumer<Lease.Builder> update) {
+    RowAddress address = Schema.locateById(Table.UPLOAD_LEASE, leaseId);
+    return index
+        .getRow(address.partition(), address.key(), timestamp)
         .thenAccept(
-            row -> {
-              if (row.isPresent()) {
-                throw createKeyError(objectKey, "has already been committed");
-              }
+            value -> {
+              var row = new StoredRow(address, value.orElseThrow(() -> createExpiryError(leaseId)));
+              Lease.Builder lease = row.parse(Lease.parser()).toBuilder();
+              update.accept(lease);
+              row.replace(transaction, lease.build());
             });
+  }
+
+  private static RequestException createExpiryError(long leaseId) {
+    return new RequestException(
+        ErrorCode.LEASE_EXPIRED, "Upload lease " + leaseId + " has expired; write the file again");
   }
 
   private static RequestException createKeyError(String objectKey, String reason) {
@@ -129,9 +179,7 @@ final class LeaseService {
         .thenAccept(
             lease -> {
               if (lease.isEmpty()) {
-                throw new RequestException(
-                    ErrorCode.LEASE_EXPIRED,
-                    "Upload lease " + leaseId + " has expired; write the file again");
+                throw createExpiryError(leaseId);
               }
               if (!lease.get().principal().equals(principal)) {
                 throw new RequestException(

@@ -203,6 +203,7 @@ final class PageCheck {
           object == null ? Finding.Kind.MISSING_OBJECT : Finding.Kind.REPLACED_OBJECT,
           file,
           getObjectKey(file).equals(getNaturalKey(file))
+                  && (object == null || !DirectChanges.predatesEntry(object, file.getSlot()))
               ? transaction ->
                   new DirectChanges(context).applyChange(transaction, view, file.getName(), object)
               : null);

@@ -15,6 +15,7 @@ record PendingSlot(StoredRow row, String name, SlotTask task) {
         context
             .recorder()
             .createSlotTask(context.config().getSettleTime())
+            .setSuspectVersion(task.getSuspectVersion())
             .setProblem(problem)
             .build());
   }

@@ -12,6 +12,12 @@ final class Problems {
         + "' that ListGuard does not own. It stays hidden and untouched until it is removed from the bucket";
   }
 
+  static String describeMissingObject(String key) {
+    return "The store does not show the object of '/"
+        + key
+        + "'. If it was deleted directly, delete the file or run 'listguard fsck --repair'";
+  }
+
   static String describeLongKey(String key) {
     return "The key of '/"
         + key

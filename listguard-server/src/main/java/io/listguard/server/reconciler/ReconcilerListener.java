@@ -26,8 +26,7 @@ public final class ReconcilerListener implements NamespaceListener {
       FileEntry file,
       String principal,
       long timestamp) {
-    return leases.checkUpload(
-        transaction, position.toSlotKey(), file.getObjectKey(), principal, timestamp);
+    return leases.checkUpload(transaction, position, file.getObjectKey(), principal, timestamp);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import com.google.common.hash.Hashing;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.StagingKeySuffix;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
@@ -9,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The format of one cluster's staging keys: {@code .listguard/staging/HASH-CLUSTER-LEASE-RANDOM},
+ * The format of one cluster's staging keys: {@code .listguard/staging/HASH-CLUSTER-LEASE-SUFFIX},
  * all in hexadecimal. The hash spreads leases over the store's key ranges.
  */
 record StagingKeys(long incarnation) {
@@ -18,7 +19,8 @@ record StagingKeys(long incarnation) {
   /** The lease id in the keys that the reconciler writes. No lease has it. */
   private static final long NO_LEASE = 0;
 
-  private static final Pattern FORMAT = Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)[0-9a-f]{16}");
+  private static final Pattern FORMAT =
+      Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)" + StagingKeySuffix.PATTERN);
 
   static boolean isStagingKey(String key) {
     return key.startsWith(PREFIX);
@@ -40,7 +42,7 @@ record StagingKeys(long incarnation) {
   }
 
   String createUnleasedKey(RandomGenerator random) {
-    return getLeasePrefix(NO_LEASE) + HexFormat.of().toHexDigits(random.nextLong());
+    return getLeasePrefix(NO_LEASE) + StagingKeySuffix.createSuffix(random, null);
   }
 
   /** Returns the lease id in {@code key}, or nothing if it is no staging key of this cluster. */

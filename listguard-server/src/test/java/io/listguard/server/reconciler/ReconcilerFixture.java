@@ -9,6 +9,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Explanation;
@@ -31,7 +32,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,7 +99,12 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   }
 
   FileEntry.Builder stageObject(UploadLease lease, String content) {
-    String key = lease.getKeyPrefix() + HexFormat.of().toHexDigits(world.getRandom().nextLong());
+    return stageObject(lease, content, null);
+  }
+
+  FileEntry.Builder stageObject(
+      UploadLease lease, String content, @Nullable NamespacePath boundPath) {
+    String key = lease.getKeyPrefix() + StagingKeySuffix.createSuffix(world.getRandom(), boundPath);
     return FileEntry.newBuilder()
         .setObjectKey(key)
         .setLength(content.length())
@@ -108,7 +113,10 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   void putFile(String path, String content) {
     commitFile(
-        path, content.isEmpty() ? FileEntry.newBuilder() : stageObject(requestLease(0), content));
+        path,
+        content.isEmpty()
+            ? FileEntry.newBuilder()
+            : stageObject(requestLease(0), content, NamespacePath.parse(path)));
   }
 
   Backlog getBacklog(String path) {

@@ -19,7 +19,10 @@ import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -230,6 +233,25 @@ class ReconcilerTest {
   }
 
   @Test
+  void stagingKeyIsNotCommittedToASecondPathInAnyPartition() {
+    UploadLease lease = fixture.requestLease(0);
+    FileEntry.Builder unbound = fixture.stageObject(lease, "unbound");
+    FileEntry.Builder bound = fixture.stageObject(lease, "bound", NamespacePath.parse("/bound"));
+    fixture.commitFile("/unbound", unbound);
+    fixture.commitFile("/bound", bound);
+    // The last attempts follow the deletion of the staging objects and of their ownership rows.
+    for (int i = 0; i < 12; i++) {
+      fixture.createDirectory("/d");
+      assertRefused(ErrorCode.PERMISSION_DENIED, () -> fixture.commitFile("/d/f", unbound));
+      assertRefused(ErrorCode.PERMISSION_DENIED, () -> fixture.commitFile("/d/f", bound));
+      fixture.deletePath("/d");
+      assertThat(fixture.requestLease(lease.getLeaseId())).isEqualTo(lease);
+      fixture.world.runFor(LAG);
+    }
+    fixture.assertConvergesTo(Map.of("bound", "bound", "unbound", "unbound"));
+  }
+
+  @Test
   void secondClusterChangesNothing() {
     String otherOwner = BucketOwnership.PREFIX + "2";
     var second = new ReconcilerFixture(1, 200, Map.of(), store -> store.putObject(otherOwner, ""));
@@ -309,6 +331,61 @@ class ReconcilerTest {
         .isEqualTo(etag);
     fixture.deletePath("/d");
     fixture.assertConvergesTo(Map.of("_temporary", "d/renamed"));
+  }
+
+  @Test
+  void importKeepsAcknowledgedFilesWhenLagExceedsItsBound() {
+    String[] keys = createKeys("d/", 60);
+    addObjects(Arrays.copyOf(keys, 50));
+    importPath("/d");
+    bucket.setBoundViolated(true);
+    for (var lag :
+        List.of(
+            SimulatorSettings.LIST_LAG,
+            SimulatorSettings.DELETE_LAG,
+            SimulatorSettings.OVERWRITE_LAG)) {
+      bucket.getControl().configure(Map.of(lag.key(), "40s"));
+    }
+    for (String key : keys) {
+      fixture.putFile("/" + key, "acknowledged");
+    }
+    String expectedEtag = fixture.lookUp(NamespacePath.parse("/" + keys[0])).getFile().getEtag();
+    for (int i = 0; i < 25; i++) {
+      fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+      fixture.world.runFor(LAG.multipliedBy(2));
+      for (String key : keys) {
+        assertThat(fixture.lookUp(NamespacePath.parse("/" + key)).getFile().getEtag())
+            .isEqualTo(expectedEtag);
+      }
+    }
+  }
+
+  @Test
+  void importReportsAMissingCopyAndFsckRemovesItsEntry() {
+    fixture.putFile("/f", "f");
+    fixture.assertConvergesTo(Map.of("f", "f"));
+    bucket.deleteObject("f");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    assertThat(fixture.awaitIdle("/")).singleElement().asString().contains("'/f'", "fsck --repair");
+    assertThat(fixture.listKeys()).containsExactly("f");
+    assertThat(fixture.runFsck(/* repair= */ true).findings()).hasSize(1).containsValue(true);
+    fixture.assertConvergesTo(Map.of());
+  }
+
+  @Test
+  void importRestoresAnEntryWhoseObjectShowsAgain() {
+    addObjects("d/f", "d/other");
+    importPath("/d");
+    bucket.deleteObject("d/f");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    for (int i = 0; i < 3000 && fixture.listKeys().contains("d/f"); i++) {
+      fixture.world.runFor(Duration.ofMillis(10));
+    }
+    assertThat(fixture.listKeys()).doesNotContain("d/f");
+    bucket.delayNextListing("d/f", LAG.multipliedBy(2));
+    addObjects("d/f");
+    importPath("/d");
+    assertThat(fixture.listKeys()).contains("d/f");
   }
 
   @Test

@@ -14,9 +14,11 @@ import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Explanation.IndexState;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -172,21 +174,23 @@ abstract class ConsistencyTests extends ClusterTestBase {
                 .environment(cluster.getEnvironment())
                 .scheduler(new WrongClockScheduler(scheduler))
                 .build()) {
-      String firstPrefix = getLeasePrefix(writer);
-      await()
-          .until(
-              () -> {
-                writer.put(toPath("f"), "new".getBytes(UTF_8), CreateOptions.OVERWRITE);
-                return !getLeasePrefix(writer).equals(firstPrefix);
-              });
+      String firstPrefix = putAndGetLeasePrefix(writer);
+      await().until(() -> !putAndGetLeasePrefix(writer).equals(firstPrefix));
     }
     assertThat(readFile("f")).isEqualTo("new");
   }
 
-  /** A staging key is its lease's prefix and 16 random digits. */
-  private static String getLeasePrefix(ListGuardClient writer) {
-    String key = writer.allocateStagingKeyAsync(CompletableFuture.completedFuture(null)).join();
-    return key.substring(0, key.length() - 16);
+  /** A lease's prefix ends with the last hyphen of its staging keys. */
+  private String putAndGetLeasePrefix(ListGuardClient writer) throws IOException {
+    writer.put(toPath("f"), "new".getBytes(UTF_8), CreateOptions.OVERWRITE);
+    var request = OverlayRequest.newBuilder().setExplain(toPath("f")).build();
+    String key =
+        client
+            .sendOverlayAsync(request, Duration.ofMinutes(1))
+            .join()
+            .getExplanation()
+            .getObjectKey();
+    return key.substring(0, key.lastIndexOf('-') + 1);
   }
 
   @Test
