@@ -1,6 +1,7 @@
 package io.listguard.objectstore;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record ListPage(
     List<ObjectSummary> objects,
     List<String> commonPrefixes,
-    @Nullable String nextContinuationToken) {}
+    @Nullable String nextContinuationToken) {
+
+  /** Returns the objects' keys, and then the common prefixes. */
+  public Stream<String> streamKeys() {
+    return Stream.concat(objects.stream().map(ObjectSummary::key), commonPrefixes.stream());
+  }
+}

@@ -6,6 +6,8 @@ import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.listing.ListingCursor;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.proto.NamedSlot;
@@ -40,8 +42,8 @@ final class IndexScanner {
 
   /** Returns a scan that holds its first batch. Its futures complete on the scheduler. */
   CompletableFuture<Scan> openScan(
-      long directoryId, KeyRange range, long timestamp, int entryLimit) {
-    var scan = new Scan(directoryId, range, timestamp);
+      long directoryId, KeyRange range, boolean includeEtags, long timestamp, int entryLimit) {
+    var scan = new Scan(directoryId, range, includeEtags, timestamp);
     List<String> skippedNames = findSkippedNames(range.firstKey);
     CompletableFuture<Void> started =
         skippedNames.isEmpty()
@@ -68,15 +70,17 @@ final class IndexScanner {
   final class Scan {
     private final long directoryId;
     private final KeyRange range;
+    private final boolean includeEtags;
     private final long timestamp;
     private List<Child> batch = List.of();
     private List<Child> deferred = new ArrayList<>();
     private @Nullable String resumeAfter;
     private long slotCount;
 
-    private Scan(long directoryId, KeyRange range, long timestamp) {
+    private Scan(long directoryId, KeyRange range, boolean includeEtags, long timestamp) {
       this.directoryId = directoryId;
       this.range = range;
+      this.includeEtags = includeEtags;
       this.timestamp = timestamp;
       resumeAfter = range.firstKey;
     }
@@ -116,19 +120,25 @@ final class IndexScanner {
     private CompletableFuture<Void> readBatch(int size) {
       String startAfter = Objects.requireNonNull(resumeAfter);
       return directories
-          .scanPage(directoryId, /* tombstones= */ false, startAfter, size, timestamp)
+          .scanListingPage(directoryId, includeEtags, startAfter, size, timestamp)
           .thenAcceptAsync(this::acceptPage, scheduler);
     }
 
     private void acceptPage(DirectoryRead page) {
-      addEntries(page);
       slotCount = page.slotCount();
       resumeAfter = page.resumeAfter();
+      byte[] lastName = resumeAfter == null ? null : resumeAfter.getBytes(UTF_8);
+      addEntries(page);
+      for (ListingBlock block : page.fileBlocks()) {
+        var cursor = new ListingCursor(List.of(block));
+        while (cursor.advance() && (lastName == null || cursor.compareKeyTo(lastName) <= 0)) {
+          addChild(new Child(cursor.toBlockEntry(), null));
+        }
+      }
       List<Child> children = deferred;
       children.sort(Child.KEY_ORDER);
       int readyCount = children.size();
-      if (resumeAfter != null) {
-        byte[] lastName = resumeAfter.getBytes(UTF_8);
+      if (lastName != null) {
         if (range.endsBelow(lastName)) {
           resumeAfter = null;
         }
@@ -144,11 +154,14 @@ final class IndexScanner {
     private void addEntries(DirectoryRead read) {
       for (NamedSlot named : read.slots()) {
         if (named.getSlot().hasEntry()) {
-          Child child = Child.of(named);
-          if (range.contains(child.entry().key())) {
-            deferred.add(child);
-          }
+          addChild(Child.of(named));
         }
+      }
+    }
+
+    private void addChild(Child child) {
+      if (range.contains(child.entry().key())) {
+        deferred.add(child);
       }
     }
   }

@@ -22,6 +22,10 @@ final class ListingCache {
   /** Loading a larger directory would delay its first page by seconds. */
   private static final long MAX_SLOT_COUNT = 2_000_000;
 
+  /** Applying one change costs as much as loading this many entries. */
+  private static final int ENTRIES_PER_CHANGE = 8;
+
+  private static final int MIN_CHANGE_LIMIT = 512;
   private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
 
   private record Key(long directoryId, boolean includeEtags) {}
@@ -93,10 +97,12 @@ final class ListingCache {
     if (cached.validThrough >= timestamp) {
       return CompletableFuture.completedFuture(Optional.of(cached));
     }
+    int maxChangeCount =
+        Ints.saturatedCast(MIN_CHANGE_LIMIT + cached.listing.entryCount / ENTRIES_PER_CHANGE);
     return Futures.recover(
         index
             .getDirectories()
-            .getChanges(key.directoryId(), cached.validThrough, timestamp)
+            .getFewChanges(key.directoryId(), cached.validThrough, maxChangeCount, timestamp)
             .thenCompose(read -> updateSnapshot(key, cached, read, timestamp)),
         RequestException.class,
         failure -> {
@@ -127,7 +133,7 @@ final class ListingCache {
   private CompletableFuture<Optional<Snapshot>> loadSnapshot(Key key, long timestamp) {
     var writer = new BlockWriter(key.includeEtags());
     return scanner
-        .openScan(key.directoryId(), KeyRange.ALL, timestamp, Integer.MAX_VALUE)
+        .openScan(key.directoryId(), KeyRange.ALL, key.includeEtags(), timestamp, Integer.MAX_VALUE)
         .thenCompose(
             scan -> {
               if (scan.hasNextBatch() && scan.getSlotCount() > MAX_SLOT_COUNT) {

@@ -9,17 +9,17 @@ import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.Position;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.proto.NamedSlot;
-import io.listguard.server.transaction.proto.Slot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +37,16 @@ final class MergedReader {
   /** How many listings of the maximum size may be in memory at once. */
   private static final int MAX_CONCURRENT_FULL_READS = 2;
 
+  /** With more names from the store, scanning the tombstones is cheaper than a lookup of each. */
+  private static final int MAX_LOOKED_UP_NAMES = 2048;
+
+  private static final int TOMBSTONE_PAGE_SIZE = 16_384;
+
   private final Scheduler scheduler;
   private final NamespaceService namespace;
   private final Index index;
   private final IndexScanner scanner;
+  private final StoreScanner storeScanner;
   private final long maxStoreKeys;
   private final AtomicLong totalStoreKeyCount = new AtomicLong();
 
@@ -50,6 +56,7 @@ final class MergedReader {
     this.namespace = namespace;
     this.index = namespace.getIndex();
     this.scanner = scanner;
+    this.storeScanner = new StoreScanner(scheduler, namespace.getStoreView()::listPage);
     this.maxStoreKeys = maxStoreKeys;
   }
 
@@ -59,18 +66,9 @@ final class MergedReader {
    */
   CompletableFuture<PathContents> readPath(
       NamespacePath path, Location location, String namePrefix, long timestamp) {
-    var read = new Read(path, location, namePrefix, timestamp);
-    if (location instanceof Location.Directory found) {
-      return read.releaseKeysAfter(read.mergeDirectory(found.directory()));
-    }
-    if (location instanceof Location.Unindexed unindexed) {
-      return read.releaseKeysAfter(read.observeKey(unindexed.key()))
-          .thenCompose(observed -> read.confirmObservation(observed, unindexed.boundary()));
-    }
-    return CompletableFuture.completedFuture(
-        location instanceof Location.File file
-            ? new PathContents.File(file.slot().getEntry())
-            : new PathContents.Absent());
+    var read = new Read(path, namePrefix, timestamp);
+    return read.readLocation(location)
+        .whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-read.storeKeyCount));
   }
 
   /** Returns whether {@code write} inserted the object or prefix that the store has at its name. */
@@ -84,105 +82,121 @@ final class MergedReader {
 
   private final class Read {
     private final NamespacePath path;
-    private final Location location;
     private final String namePrefix;
     private final long timestamp;
     private final Map<String, Child> children = new LinkedHashMap<>();
+    private boolean storeListed;
     private long storeKeyCount;
 
-    Read(NamespacePath path, Location location, String namePrefix, long timestamp) {
+    Read(NamespacePath path, String namePrefix, long timestamp) {
       this.path = path;
-      this.location = location;
       this.namePrefix = namePrefix;
       this.timestamp = timestamp;
     }
 
-    CompletableFuture<PathContents> mergeDirectory(IndexedDirectory directory) {
-      var range = new KeyRange(namePrefix, "");
-      return listStore(directory.getBackingPrefix(), page -> addUnindexed(directory, page))
-          .thenCompose(unused -> readLaterWrites(directory, null))
-          .thenComposeAsync(later -> replaceWrittenNames(directory, later), scheduler)
-          .thenCompose(
-              unused -> scanner.openScan(directory.getId(), range, timestamp, Integer.MAX_VALUE))
-          .thenCompose(scan -> scan.forEachChild(child -> children.put(child.getName(), child)))
-          .thenApply(unused -> sortChildren());
+    CompletableFuture<PathContents> readLocation(Location location) {
+      if (location instanceof Location.Directory found) {
+        IndexedDirectory directory = found.directory();
+        return listStore(directory.getBackingPrefix())
+            .thenCompose(unused -> readLaterWrites(directory, null))
+            .thenAcceptAsync(later -> replaceWrittenNames(directory, later), scheduler)
+            .thenCompose(unused -> replaceIndexedNames(directory.getId()))
+            .thenApplyAsync(unused -> sortChildren(location), scheduler);
+      }
+      if (location instanceof Location.Unindexed unindexed) {
+        return observeKey(unindexed)
+            .thenCompose(observed -> confirmObservation(observed, unindexed.boundary()));
+      }
+      return CompletableFuture.completedFuture(
+          location instanceof Location.File file
+              ? new PathContents.File(file.slot().getEntry())
+              : new PathContents.Absent());
     }
 
-    private CompletableFuture<Void> replaceWrittenNames(
-        IndexedDirectory directory, DirectoryRead later) {
+    private void replaceWrittenNames(IndexedDirectory directory, DirectoryRead later) {
       if (!later.merged()) {
         children.clear();
       }
-      Map<String, Entry> adopted = new LinkedHashMap<>();
       for (NamedSlot write : later.changes()) {
         children.remove(write.getName());
         if (write.getName().startsWith(namePrefix) && isAdoption(directory, write)) {
-          adopted.put(write.getName(), write.getSlot().getEntry());
+          children.put(write.getName(), Child.of(write));
         }
       }
-      return addUnindexed(directory, adopted);
     }
 
-    /** Adds those of {@code entries} whose slots held nothing at the timestamp. */
-    private CompletableFuture<Void> addUnindexed(
-        IndexedDirectory directory, Map<String, Entry> entries) {
-      if (entries.isEmpty()) {
-        return CompletableFuture.completedFuture(null);
+    /** Lets the index decide each name whose slot held something at the timestamp. */
+    private CompletableFuture<Void> replaceIndexedNames(long directoryId) {
+      var range = new KeyRange(namePrefix, "");
+      return removeDeletedNames(directoryId)
+          .thenCombine(
+              scanner.openScan(
+                  directoryId, range, /* includeEtags= */ true, timestamp, Integer.MAX_VALUE),
+              (unused, scan) -> scan)
+          .thenCompose(scan -> scan.forEachChild(child -> children.put(child.getName(), child)));
+    }
+
+    private CompletableFuture<Void> removeDeletedNames(long directoryId) {
+      DirectoryReader directories = index.getDirectories();
+      if (children.size() <= MAX_LOOKED_UP_NAMES) {
+        return directories
+            .getSlots(directoryId, children.keySet(), timestamp, timestamp)
+            .thenAccept(this::removeTombstones);
       }
-      return index
-          .getDirectories()
-          .getSlots(directory.getId(), entries.keySet(), timestamp, timestamp)
-          .thenCompose(
-              read -> {
-                for (NamedSlot named : read.slots()) {
-                  if (named.getSlot().getStateCase() != Slot.StateCase.STATE_NOT_SET) {
-                    entries.remove(named.getName());
-                  }
-                }
-                return addEntries(entries);
-              });
+      return directories.scan(
+          directoryId,
+          /* tombstones= */ true,
+          TOMBSTONE_PAGE_SIZE,
+          timestamp,
+          page -> {
+            removeTombstones(page);
+            return true;
+          });
     }
 
-    private CompletableFuture<Void> addEntries(Map<String, Entry> entries) {
-      return CompletableFuture.runAsync(
-          () -> entries.forEach((name, entry) -> children.put(name, Child.of(name, entry))),
-          scheduler);
+    private void removeTombstones(DirectoryRead read) {
+      for (NamedSlot named : read.slots()) {
+        if (named.getSlot().hasTombstone()) {
+          children.remove(named.getName());
+        }
+      }
     }
 
-    /** Returns what the store alone shows at {@code key}. */
-    CompletableFuture<PathContents> observeKey(String key) {
-      return listStore(key + "/", this::addEntries)
+    /** Returns what the store alone shows at {@code location}. */
+    private CompletableFuture<PathContents> observeKey(Location.Unindexed location) {
+      return listStore(location.key() + "/")
           .thenCompose(
               unused ->
                   children.isEmpty()
-                      ? lookUpKey(key)
-                      : CompletableFuture.supplyAsync(this::sortChildren, scheduler));
+                      ? lookUpKey(location)
+                      : CompletableFuture.supplyAsync(() -> sortChildren(location), scheduler));
     }
 
-    private CompletableFuture<PathContents> lookUpKey(String key) {
+    private CompletableFuture<PathContents> lookUpKey(Location.Unindexed location) {
       return namespace
           .getStoreView()
-          .lookUp(key)
+          .lookUp(location.key())
           .thenApply(
               found ->
                   found
-                      .map(entry -> entry.hasFile() ? new PathContents.File(entry) : sortChildren())
+                      .map(
+                          entry ->
+                              entry.hasFile()
+                                  ? new PathContents.File(entry)
+                                  : sortChildren(location))
                       .orElseGet(PathContents.Absent::new));
     }
 
     /** Returns {@code observed} unless the first unindexed name on the path has been written. */
-    CompletableFuture<PathContents> confirmObservation(PathContents observed, Position boundary) {
+    private CompletableFuture<PathContents> confirmObservation(
+        PathContents observed, Position boundary) {
       return readLaterWrites(boundary.parent(), boundary.name())
           .thenCompose(
               later ->
                   later.changes().isEmpty()
                       ? CompletableFuture.completedFuture(
                           later.merged() ? observed : new PathContents.Absent())
-                      : readPath(
-                          path,
-                          followWrite(boundary, later.changes().get(0)),
-                          namePrefix,
-                          timestamp));
+                      : readLocation(followWrite(boundary, later.changes().get(0))));
     }
 
     /** Returns the path's location at the timestamp, given the first later write of a component. */
@@ -233,17 +247,27 @@ final class MergedReader {
               });
     }
 
-    private CompletableFuture<Void> listStore(
-        String prefix, Function<Map<String, Entry>, CompletableFuture<Void>> pageVisitor) {
-      return namespace
-          .getStoreView()
-          .listChildren(
-              prefix,
-              namePrefix,
-              page -> {
-                countStoreKeys(page.size());
-                return pageVisitor.apply(page).thenApply(unused -> true);
-              });
+    /** An adoption does not change the path's prefix, so one answer serves all its locations. */
+    private CompletableFuture<Void> listStore(String prefix) {
+      if (storeListed) {
+        return CompletableFuture.completedFuture(null);
+      }
+      storeListed = true;
+      return storeScanner.visitPages(
+          prefix + namePrefix, page -> addStoreEntries(StoreView.getChildren(prefix, page)));
+    }
+
+    private synchronized void addStoreEntries(Map<String, Entry> entries) {
+      int previousCount = children.size();
+      entries.forEach(
+          (name, entry) -> {
+            // The suffix of a legacy marker can match where the directory's name does not.
+            if (name.startsWith(namePrefix)
+                && (entry.hasDirectory() || !children.containsKey(name))) {
+              children.put(name, Child.of(name, entry));
+            }
+          });
+      countStoreKeys(children.size() - previousCount);
     }
 
     private void countStoreKeys(int count) {
@@ -261,13 +285,8 @@ final class MergedReader {
       }
     }
 
-    CompletableFuture<PathContents> releaseKeysAfter(CompletableFuture<PathContents> result) {
-      return result.whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-storeKeyCount));
-    }
-
-    private PathContents sortChildren() {
+    private PathContents sortChildren(Location location) {
       List<Child> sorted = new ArrayList<>(children.values());
-      children.clear();
       sorted.sort(Child.KEY_ORDER);
       return new PathContents.Merged(location, sorted);
     }

@@ -1,7 +1,8 @@
 package io.listguard.server.listing;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.Location;
@@ -23,19 +24,31 @@ final class SnapshotReader {
     this.scanner = scanner;
     directories = namespace.getIndex().getDirectories();
     mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys());
+    // Caffeine would keep the often-read directory of a finished listing and evict a new one.
     retained =
-        Caffeine.newBuilder()
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
             .maximumWeight(config.maxMergedKeys() * 3L / 2)
             .weigher((Key key, PathContents.Merged merged) -> merged.children().size() + 4)
             .expireAfterWrite(config.historyRetention())
-            .ticker(scheduler::nanoTime)
-            .executor(Runnable::run)
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return scheduler.nanoTime();
+                  }
+                })
             .build();
   }
 
   /** {@code location} is that of {@code path} at {@code timestamp}. */
   CompletableFuture<PathContents> openPath(
-      NamespacePath path, Location location, KeyRange range, long timestamp, int entryLimit) {
+      NamespacePath path,
+      Location location,
+      KeyRange range,
+      boolean includeEtags,
+      long timestamp,
+      int entryLimit) {
     if (!(location instanceof Location.Directory found)) {
       return openMerged(path, location, range, timestamp);
     }
@@ -47,13 +60,13 @@ final class SnapshotReader {
                 merged
                     ? openMerged(path, location, range, timestamp)
                     : scanner
-                        .openScan(directoryId, range, timestamp, entryLimit)
+                        .openScan(directoryId, range, includeEtags, timestamp, entryLimit)
                         .thenApply(scan -> new PathContents.Authoritative(location, scan)));
   }
 
   private CompletableFuture<PathContents> openMerged(
       NamespacePath path, Location location, KeyRange range, long timestamp) {
-    PathContents contents = retained.asMap().remove(new Key(path, range.namePrefix, timestamp));
+    PathContents contents = retained.getIfPresent(new Key(path, range.namePrefix, timestamp));
     return contents != null
         ? CompletableFuture.completedFuture(contents)
         : mergedReader.readPath(path, location, range.namePrefix, timestamp);

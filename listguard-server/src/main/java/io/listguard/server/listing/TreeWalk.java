@@ -89,7 +89,11 @@ final class TreeWalk {
       Child child = frame.batch.get(frame.nextIndex);
       // Only a directory in which the previous page ended is in range without being above it.
       if (child.compareKeyTo(frame.startAfterKey) > 0) {
-        if (expired || query.isPageFull(writer)) {
+        // The rest of a merged directory is in memory, and another node would ask the store again.
+        boolean buffered =
+            frame.contents instanceof PathContents.Merged
+                && (child.directory() == null || !query.recursive());
+        if ((expired && !buffered) || query.isPageFull(writer)) {
           truncated = true;
           stack.forEach(Frame::retainContents);
           break;
@@ -162,7 +166,8 @@ final class TreeWalk {
 
     CompletableFuture<Frame> openLocation(Location pathLocation) {
       return reader
-          .openPath(path, pathLocation, range, timestamp, getNeededEntryCount())
+          .openPath(
+              path, pathLocation, range, query.includeEtags(), timestamp, getNeededEntryCount())
           .thenApply(this::acceptContents);
     }
 

@@ -70,22 +70,8 @@ public final class StoreView {
    */
   public CompletableFuture<Void> listChildren(
       String prefix, Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
-    return listChildren(prefix, "", visitor);
-  }
-
-  /** Visits only the children whose names start with {@code namePrefix}. */
-  public CompletableFuture<Void> listChildren(
-      String prefix,
-      String namePrefix,
-      Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
     return listPages(
-        ListRequest.ofDirectory(prefix + namePrefix),
-        page -> {
-          Map<String, Entry> children = getChildren(prefix, page);
-          // The suffix of a legacy marker can match where the directory's name does not.
-          children.keySet().removeIf(name -> !name.startsWith(namePrefix));
-          return visitor.apply(children);
-        });
+        ListRequest.ofDirectory(prefix), page -> visitor.apply(getChildren(prefix, page)));
   }
 
   /** Looks a key up by LIST, because the store may cache the 404 of a HEAD. */
@@ -150,7 +136,7 @@ public final class StoreView {
     return ListPages.visit(this::listPage, first, visitor);
   }
 
-  private CompletableFuture<ListPage> listPage(ListRequest request) {
+  public CompletableFuture<ListPage> listPage(ListRequest request) {
     if (Utf8.encodedLength(request.prefix()) > ObjectStore.MAX_KEY_BYTES) {
       return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
     }

@@ -30,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Checks many keys with few LIST requests, skipping the ranges between them. */
 record StoreProbe(Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter) {
@@ -61,10 +60,7 @@ record StoreProbe(Scheduler scheduler, ObjectStore store, ConcurrencyLimiter lim
 
   /** Returns the greatest key or common prefix of {@code page}, or an empty string. */
   static String getLastKey(ListPage page) {
-    return Stream.concat(
-            page.objects().stream().map(ObjectSummary::key), page.commonPrefixes().stream())
-        .max(Rows::compareText)
-        .orElse("");
+    return page.streamKeys().max(Rows::compareText).orElse("");
   }
 
   /** The future completes on the scheduler. */

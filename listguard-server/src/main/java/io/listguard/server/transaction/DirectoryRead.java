@@ -1,5 +1,6 @@
 package io.listguard.server.transaction;
 
+import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.server.transaction.proto.NamedSlot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     the read's
  * @param slotCount the current number of entries and tombstones in these shards, as an estimate
  * @param slots the selected slots, sorted by the UTF-8 bytes of their names
+ * @param fileBlocks the files of {@link DirectoryReader#scanListingPage} that are not in {@code
+ *     slots}, as one sorted block per shard. Names above {@code resumeAfter} must be ignored.
  * @param changes each name written after {@code changedSince}, with its slot as of the read
  * @param resumeAfter the {@code startAfter} of a scan's next page, or null after the last page. A
  *     page that is not the last may be empty.
@@ -21,5 +24,6 @@ public record DirectoryRead(
     long version,
     long slotCount,
     List<NamedSlot> slots,
+    List<ListingBlock> fileBlocks,
     List<NamedSlot> changes,
     @Nullable String resumeAfter) {}

@@ -3,6 +3,7 @@ package io.listguard.server.transaction;
 import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.PartitionRequest;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * split. A directory that has not changed accepts a {@code changedSince} of any age.
  */
 public final class DirectoryReader {
-  private static final int MAX_SLOTS_PER_QUERY = 2048;
+  private static final int MAX_SLOTS_PER_QUERY = ListingBlock.MAX_ENTRY_COUNT;
   private static final int MAX_LAYOUT_CORRECTIONS = 3;
 
   /** More slots than this are not sorted on the network thread that delivered the last of them. */
@@ -87,6 +88,22 @@ public final class DirectoryReader {
         directoryId, timestamp, ShardQuery.newBuilder().setChangedSince(changedSince).build());
   }
 
+  /** As {@link #getChanges}, but each shard may have only its share of {@code maxChangeCount}. */
+  public CompletableFuture<DirectoryRead> getFewChanges(
+      long directoryId, long changedSince, int maxChangeCount, long timestamp) {
+    return read(
+        directoryId,
+        timestamp,
+        0,
+        layout ->
+            planEveryShard(
+                layout,
+                ShardQuery.newBuilder()
+                    .setChangedSince(changedSince)
+                    .setMaxChangeCount(maxChangeCount / layout.shardCount() + 1)
+                    .build()));
+  }
+
   /**
    * Reads the changes of one name, or of all if {@code name} is null. Each has the slot that the
    * name's first write after {@code changedSince} left. A name that was first written after the
@@ -118,17 +135,29 @@ public final class DirectoryReader {
    */
   public CompletableFuture<DirectoryRead> scanPage(
       long directoryId, boolean tombstones, String startAfter, int limit, long timestamp) {
+    var scan = ShardQuery.Scan.newBuilder().setTombstones(tombstones).setStartAfter(startAfter);
+    return scanEveryShard(directoryId, scan, limit, timestamp);
+  }
+
+  /** As {@link #scanPage} for entries, but of most files it reads only what a listing shows. */
+  public CompletableFuture<DirectoryRead> scanListingPage(
+      long directoryId, boolean includeEtags, String startAfter, int limit, long timestamp) {
+    var scan =
+        ShardQuery.Scan.newBuilder()
+            .setPackFiles(true)
+            .setPackEtags(includeEtags)
+            .setStartAfter(startAfter);
+    return scanEveryShard(directoryId, scan, limit, timestamp);
+  }
+
+  private CompletableFuture<DirectoryRead> scanEveryShard(
+      long directoryId, ShardQuery.Scan.Builder scan, int limit, long timestamp) {
     return read(
         directoryId,
         timestamp,
         0,
         layout -> {
-          int shardLimit = Math.min(MAX_SLOTS_PER_QUERY, Math.max(1, limit / layout.shardCount()));
-          var scan =
-              ShardQuery.Scan.newBuilder()
-                  .setTombstones(tombstones)
-                  .setStartAfter(startAfter)
-                  .setLimit(shardLimit);
+          scan.setLimit(Math.min(MAX_SLOTS_PER_QUERY, Math.max(1, limit / layout.shardCount())));
           return planEveryShard(layout, ShardQuery.newBuilder().setScan(scan).build());
         });
   }
@@ -208,11 +237,15 @@ public final class DirectoryReader {
     long slotCount = 0;
     String resumeAfter = null;
     List<NamedSlot> slots = new ArrayList<>();
+    List<ListingBlock> fileBlocks = new ArrayList<>();
     List<NamedSlot> changes = new ArrayList<>();
     for (ShardResult result : results) {
       lastChange = Math.max(lastChange, result.getHeader().getLastChangeTimestamp());
       slotCount += result.getHeader().getSlotCount();
       slots.addAll(result.getSlotsList());
+      if (!result.getFileBlock().isEmpty()) {
+        fileBlocks.add(ListingBlock.parse(result.getFileBlock().toByteArray()));
+      }
       changes.addAll(result.getChangesList());
       String shardEnd = result.getResumeAfter();
       if (!shardEnd.isEmpty()
@@ -228,6 +261,12 @@ public final class DirectoryReader {
     }
     boolean merged = ShardRows.isMerged(directoryId, results.get(0).getHeader(), timestamp);
     return new DirectoryRead(
-        merged, Math.min(lastChange, timestamp), slotCount, slots, changes, resumeAfter);
+        merged,
+        Math.min(lastChange, timestamp),
+        slotCount,
+        slots,
+        fileBlocks,
+        changes,
+        resumeAfter);
   }
 }

@@ -1,7 +1,12 @@
 package io.listguard.server.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.BlockEntry;
+import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.storage.RowReader;
 import io.listguard.server.transaction.proto.NamedSlot;
@@ -9,8 +14,10 @@ import io.listguard.server.transaction.proto.ShardHeader;
 import io.listguard.server.transaction.proto.ShardQuery;
 import io.listguard.server.transaction.proto.ShardResult;
 import io.listguard.server.transaction.proto.Slot;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -33,6 +40,7 @@ final class ShardReader {
   private final long timestamp;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Map<String, Slot> overwrittenFirstWrites = new LinkedHashMap<>();
+  private final List<BlockEntry> packedFiles = new ArrayList<>();
   private String resumeAfter = "";
 
   private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
@@ -75,21 +83,41 @@ final class ShardReader {
         });
     changes.forEach(
         (name, slot) -> result.addChanges(NamedSlot.newBuilder().setName(name).setSlot(slot)));
-    return result.setResumeAfter(resumeAfter).build();
+    return result.setFileBlock(encodePackedFiles()).setResumeAfter(resumeAfter).build();
+  }
+
+  private ByteString encodePackedFiles() {
+    if (!slots.isEmpty()) {
+      // A name whose later write was undone has its slot instead.
+      packedFiles.removeIf(file -> slots.containsKey(new String(file.key(), UTF_8)));
+    }
+    return packedFiles.isEmpty()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(
+            ListingBlock.encode(packedFiles, query.getScan().getPackEtags()));
   }
 
   private void scanCurrentSlots() {
     ShardQuery.Scan scan = query.getScan();
     KeyBuilder key = ShardRows.newSlotKey(scan.getTombstones(), directoryId);
     ByteString endKey = key.buildPrefixEnd();
+    int nameOffset = key.build().size();
     rows.scan(
         key.add(scan.getStartAfter() + '\0').build(),
         endKey,
         row -> {
-          String name = Rows.getText(row.key(), 1);
-          slots.put(name, Rows.parse(Slot.parser(), row.value()));
-          if (slots.size() >= scan.getLimit()) {
-            resumeAfter = name;
+          ByteString name = row.key().substring(nameOffset);
+          BlockEntry file =
+              scan.getPackFiles()
+                  ? ListedFileParser.parseFile(name, row.value(), scan.getPackEtags())
+                  : null;
+          if (file != null) {
+            packedFiles.add(file);
+          } else {
+            slots.put(name.toStringUtf8(), Rows.parse(Slot.parser(), row.value()));
+          }
+          if (slots.size() + packedFiles.size() >= scan.getLimit()) {
+            resumeAfter = name.toStringUtf8();
           }
           return resumeAfter.isEmpty();
         });
@@ -106,6 +134,10 @@ final class ShardReader {
       throw new RequestException(
           ErrorCode.SNAPSHOT_EXPIRED, "The directory was split after changed_since");
     }
+    int maxChangeCount =
+        query.getMaxChangeCount() == 0
+            ? MAX_CHANGE_COUNT
+            : Math.min(query.getMaxChangeCount(), MAX_CHANGE_COUNT);
     ShardRows.scanHistory(
         rows,
         directoryId,
@@ -120,12 +152,10 @@ final class ShardReader {
                   || ShardRows.isMerged(directoryId, header, writeTimestamp - 1))) {
             changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
           }
-          if (changes.size() > MAX_CHANGE_COUNT) {
+          if (changes.size() > maxChangeCount) {
             throw new RequestException(
                 ErrorCode.SNAPSHOT_EXPIRED,
-                "More than "
-                    + MAX_CHANGE_COUNT
-                    + " names of one shard changed after changed_since");
+                "More than " + maxChangeCount + " names of one shard changed after changed_since");
           }
         });
     checkRetained(since);

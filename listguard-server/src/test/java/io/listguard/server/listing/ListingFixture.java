@@ -23,6 +23,7 @@ import io.listguard.server.transaction.Transaction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -32,7 +33,7 @@ import java.util.function.Consumer;
 /** Listing and namespace services on a simulated cluster, over a bucket that the test edits. */
 final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
     implements NamespaceListener {
-  static final int MAX_MERGED_KEYS = 100;
+  static final int MAX_MERGED_KEYS = 3000;
 
   record Services(Index index, NamespaceService namespace, ListingService listings)
       implements NamespaceProvider {}
@@ -75,12 +76,12 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
         .<Object>thenApply(
             unused ->
                 request instanceof String key
-                    ? new ObjectHead(summarizeObject(key), ObjectMetadata.EMPTY)
-                    : listBucket((io.listguard.objectstore.ListRequest) request))
+                    ? new ObjectHead(summarizeObject(bucket, key), ObjectMetadata.EMPTY)
+                    : listBucket(bucket, (io.listguard.objectstore.ListRequest) request, 4))
         .thenCompose(result -> sleepRandomly().thenApply(unused -> result));
   }
 
-  private ObjectSummary summarizeObject(String key) {
+  private static ObjectSummary summarizeObject(Map<String, Long> bucket, String key) {
     Long length = bucket.get(key);
     if (length == null) {
       throw new ObjectStoreException(ObjectStoreException.Kind.NOT_FOUND, key);
@@ -88,22 +89,27 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
     return new ObjectSummary(key, length, length.toString(), Instant.EPOCH);
   }
 
-  private ListPage listBucket(io.listguard.objectstore.ListRequest request) {
+  static ListPage listBucket(
+      NavigableMap<String, Long> bucket,
+      io.listguard.objectstore.ListRequest request,
+      int pageSize) {
     List<ObjectSummary> objects = new ArrayList<>();
     List<String> prefixes = new ArrayList<>();
     String last = Objects.requireNonNullElse(request.continuationToken(), "");
     for (String key : bucket.tailMap(request.prefix()).keySet()) {
       int slash = request.delimiter().isEmpty() ? -1 : key.indexOf('/', request.prefix().length());
       String item = slash < 0 ? key : key.substring(0, slash + 1);
-      if (!key.startsWith(request.prefix()) || Rows.compareText(item, last) <= 0) {
+      if (!key.startsWith(request.prefix())
+          || Rows.compareText(key, request.startAfter()) <= 0
+          || Rows.compareText(item, last) <= 0) {
         continue;
       }
-      if (objects.size() + prefixes.size() == Math.min(4, request.maxKeys())) {
+      if (objects.size() + prefixes.size() == Math.min(pageSize, request.maxKeys())) {
         return new ListPage(objects, prefixes, last);
       }
       last = item;
       if (slash < 0) {
-        objects.add(summarizeObject(key));
+        objects.add(summarizeObject(bucket, key));
       } else {
         prefixes.add(item);
       }

@@ -195,6 +195,31 @@ class ListingServiceTest {
   }
 
   @Test
+  void largeMergedDirectoryHidesDeletedFiles() {
+    IntStream.range(0, 2500).forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
+    IntStream.range(0, 125).forEach(i -> fixture.deletePath("/old/" + formatName(i * 20)));
+    assertThat(decodeEntries(fixture.awaitList(request.setPath("/old"))))
+        .map(ListingEntry::name)
+        .isEqualTo(
+            IntStream.range(0, 2500)
+                .filter(i -> i % 20 != 0)
+                .mapToObj(ListingServiceTest::formatName)
+                .toList());
+  }
+
+  @Test
+  void readersWithEqualTokensShareStoreListing() {
+    IntStream.range(0, 20).forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
+    request.setPath("/old").setLimit(10);
+    request.setContinuationToken(listOnNode(0).message().getContinuationToken());
+    fixture.storeRequestCount = 0;
+    for (int i = 0; i < 2; i++) {
+      assertThat(decodeEntries(listOnNode(0))).hasSize(10);
+    }
+    assertThat(fixture.storeRequestCount).isZero();
+  }
+
+  @Test
   void importedDirectoryIgnoresStore() {
     commitWrites(transaction -> transaction.markImported(DirectoryIds.ROOT));
     fixture.bucket.put("direct", 1L);

@@ -1,0 +1,88 @@
+package io.listguard.server.listing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.server.transaction.Rows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+
+class StoreScannerTest {
+  private static final Duration ROUND_TRIP = Duration.ofSeconds(1);
+
+  private record Scan(Set<String> keys, int requestCount, long roundTripCount) {}
+
+  @Provide
+  Arbitrary<List<String>> generateKeys() {
+    return Arbitraries.of("0", "1", "9", ":", "F", "a", "f", "g", "/", "😀", "😁", "\uDBFF\uDFFF")
+        .list()
+        .ofMaxSize(4)
+        .map(characters -> String.join("", characters))
+        .list()
+        .ofMinSize(20)
+        .ofMaxSize(400);
+  }
+
+  @Property(seed = "1", tries = 300)
+  void visitsEveryKey(
+      @ForAll("generateKeys") List<String> names,
+      @ForAll @IntRange(min = 1, max = 6) int pageSize) {
+    assertThat(scanKeys(names, pageSize).keys())
+        .hasSameElementsAs(
+            names.stream().map(name -> "d1/" + name.replaceFirst("/.*", "/")).toList());
+  }
+
+  @Example
+  void needsFewRoundTripsForCommonNames() {
+    var random = new SplittableRandom(1);
+    List<IntFunction<String>> styles =
+        List.of(
+            "part-%05d-job-c000.parquet"::formatted,
+            "%06d_0"::formatted,
+            unused -> "20270108_kq3xe_" + new UUID(random.nextLong(), random.nextLong()));
+    for (IntFunction<String> style : styles) {
+      Scan scan = scanKeys(IntStream.range(0, 10_000).mapToObj(style).toList(), 100);
+      assertThat(scan.keys()).hasSize(10_000);
+      assertThat(scan.roundTripCount()).isLessThan(15);
+      assertThat(scan.requestCount()).isLessThan(150);
+    }
+  }
+
+  private static Scan scanKeys(List<String> names, int pageSize) {
+    NavigableMap<String, Long> bucket = new TreeMap<>(Rows::compareText);
+    bucket.put("d2/other", 1L);
+    names.forEach(name -> bucket.put("d1/" + name, 1L));
+    var world = new SimulatedScheduler(1);
+    List<ListPage> pages = new ArrayList<>();
+    var scanner =
+        new StoreScanner(
+            world,
+            request ->
+                world
+                    .sleep(ROUND_TRIP)
+                    .thenApply(unused -> ListingFixture.listBucket(bucket, request, pageSize)));
+    long startNanos = world.nanoTime();
+    world.await(scanner.visitPages("d1/", pages::add));
+    return new Scan(
+        pages.stream().flatMap(ListPage::streamKeys).collect(Collectors.toSet()),
+        pages.size(),
+        (world.nanoTime() - startNanos) / ROUND_TRIP.toNanos());
+  }
+}
