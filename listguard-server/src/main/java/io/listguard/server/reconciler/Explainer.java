@@ -13,14 +13,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reports what the index and the store each hold for a path. */
 record Explainer(ReconcilerContext context) {
-  CompletableFuture<Explanation> explainPath(NamespacePath path) {
+  CompletableFuture<Explanation> explainPath(NamespacePath path, boolean indexOnly) {
     var explanation = Explanation.newBuilder().setStoreKey(path.toKey());
     return context
         .index()
         .takeTimestamp()
         .thenCompose(
             timestamp -> describeIndex(IndexedDirectory.ROOT, path, timestamp, explanation))
-        .thenCompose(unused -> path.isRoot() ? completedFuture(null) : describeStore(explanation))
+        .thenCompose(
+            unused ->
+                indexOnly || path.isRoot() ? completedFuture(null) : describeStore(explanation))
         .thenApply(unused -> explanation.build());
   }
 

@@ -205,7 +205,7 @@ public final class Reconciler implements AutoCloseable {
       case GET_BACKLOG -> readBacklog(request.getGetBacklog()).thenApply(response::setBacklog);
       case EXPLAIN ->
           new Explainer(context)
-              .explainPath(NamespacePath.parse(request.getExplain()))
+              .explainPath(NamespacePath.parse(request.getExplain()), request.getIndexOnly())
               .thenApply(response::setExplanation);
       case START_IMPORT ->
           importer

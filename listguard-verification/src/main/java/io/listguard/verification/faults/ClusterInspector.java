@@ -18,6 +18,7 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.Explanation;
@@ -137,10 +138,14 @@ public final class ClusterInspector implements AutoCloseable {
   /** Checks that every Raft group has all of its replicas, with equal rows at one log index. */
   public Optional<Violation> checkReplicas() throws ListGuardException {
     int groupCount = getStatus().getPartitionCount() + 1;
+    List<CompletableFuture<AdminResponse>> responses = new ArrayList<>();
     for (int groupId = 0; groupId < groupCount; groupId++) {
       var request = AdminRequest.newBuilder().setCompareReplicasGroupId(groupId).build();
+      responses.add(client.sendAdminAsync(request, REQUEST_TIMEOUT));
+    }
+    for (int groupId = 0; groupId < groupCount; groupId++) {
       Map<Integer, Long> checksums =
-          client.sendAdmin(request, REQUEST_TIMEOUT).getGroupChecksums().getChecksumsByNodeMap();
+          responses.get(groupId).join().getGroupChecksums().getChecksumsByNodeMap();
       if (checksums.size() < MIN_REPLICA_COUNT || Set.copyOf(checksums.values()).size() > 1) {
         return Optional.of(
             new Violation(

@@ -28,6 +28,9 @@ final class FaultRun implements AutoCloseable {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
   private static final int FAILOVER_CLIENTS_PER_NODE = 8;
 
+  /** A run that is short of a minimum continues for up to {@link #MAX_EXTENSION}. */
+  record Length(Duration duration, long minOperationCount, long minFaultCount) {}
+
   /** Injects one round of faults, and returns when they have been removed. */
   interface FaultSource {
     void runRound(RunDirectory directory) throws IOException;
@@ -59,9 +62,7 @@ final class FaultRun implements AutoCloseable {
     }
   }
 
-  /** Runs for {@code duration}, and up to {@link #MAX_EXTENSION} longer on a slow machine. */
-  void runWorkload(int workerCount, Duration duration, long minAnswerCount, FaultSource faults)
-      throws IOException {
+  void runWorkload(int workerCount, Length length, FaultSource faults) throws IOException {
     Duration lagBound = Duration.ofMillis(inspector.getStatus().getLagBoundMillis());
     // This assumes that the store's longest request is at most a second above its lag bound.
     Duration directWriteDelay = lagBound.multipliedBy(2).plusSeconds(1);
@@ -69,10 +70,12 @@ final class FaultRun implements AutoCloseable {
     var workload = new Workload(directory, findings, lagBound);
     workload.startWorkers(workerCount, probe);
     try {
-      long deadlineNanos = System.nanoTime() + duration.toNanos();
+      long deadlineNanos = System.nanoTime() + length.duration().toNanos();
       while (findings.getViolations().isEmpty()
           && System.nanoTime() < deadlineNanos + MAX_EXTENSION.toNanos()
-          && (System.nanoTime() < deadlineNanos || workload.countAnswers() < minAnswerCount)) {
+          && (System.nanoTime() < deadlineNanos
+              || findings.getCount(Findings.FAULT_COUNT) < length.minFaultCount()
+              || workload.countAnswers() < length.minOperationCount())) {
         sleepUninterruptibly(ROUND_INTERVAL);
         faults.runRound(directory);
         inspector.checkReplicas().ifPresent(findings::addViolation);

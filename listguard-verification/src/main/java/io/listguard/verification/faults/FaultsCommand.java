@@ -128,6 +128,10 @@ public final class FaultsCommand implements Callable<Integer> {
     return violationCount == 0 ? 0 : 1;
   }
 
+  private FaultRun.Length getLength() {
+    return new FaultRun.Length(duration, minOperationCount, minFaultCount);
+  }
+
   private void runOnLocalCluster(Path outputDirectory, Findings findings) throws IOException {
     long faultSeed = seed == null ? ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) : seed;
     findings.logEvent("starting a cluster in " + outputDirectory + " with seed " + faultSeed);
@@ -142,7 +146,7 @@ public final class FaultsCommand implements Callable<Integer> {
       cluster.start();
       PruningChecker pruning;
       try (var run = new FaultRun(cluster.getEnvironment(), findings)) {
-        run.runWorkload(workerCount, duration, minOperationCount, scheduler::runRound);
+        run.runWorkload(workerCount, getLength(), scheduler::runRound);
         pruning = new PruningChecker(run.getPrunes());
       }
       for (ClusterProcess store : cluster.getProcesses(ProcessRole.STORE)) {
@@ -160,8 +164,7 @@ public final class FaultsCommand implements Callable<Integer> {
     try (var run = new FaultRun(System.getenv(), findings)) {
       run.runWorkload(
           workerCount,
-          duration,
-          minOperationCount,
+          getLength(),
           unused -> {
             findings.recordFault(shellCommand);
             ProcessFaults.runCommand("sh", "-c", shellCommand);

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.AvailabilityChecker.Outage;
+import io.listguard.verification.history.Call;
 import io.listguard.verification.history.LinearizabilityChecker;
 import io.listguard.verification.history.Operation;
 import io.listguard.verification.history.Result;
@@ -71,6 +72,11 @@ final class Findings {
     }
     if (result instanceof Result.Applied) {
       incrementCount("checked_mutation_count");
+      if (operation.call() instanceof Call.AtomicBatch) {
+        incrementCount("checked_batch_count");
+      } else if (operation.call() instanceof Call.ConditionalPut) {
+        incrementCount("checked_conditional_write_count");
+      }
     } else if (result instanceof Result.Listed) {
       incrementCount("checked_listing_count");
     }
@@ -86,7 +92,9 @@ final class Findings {
 
   void recordFault(String description) {
     incrementCount(FAULT_COUNT);
-    logEvent("fault " + description);
+    logEvent(
+        "fault %s after %d checked operations"
+            .formatted(description, getCount(CHECKED_OPERATION_COUNT)));
   }
 
   /** Fails the run if it did too little to prove anything. */
@@ -122,6 +130,10 @@ final class Findings {
 
   List<Violation> getViolations() {
     return violations;
+  }
+
+  long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
   }
 
   SortedMap<String, Long> getCounts() {

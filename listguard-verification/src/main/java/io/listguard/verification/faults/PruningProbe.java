@@ -4,6 +4,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import io.listguard.client.ListGuardException;
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.Content;
 import io.listguard.verification.history.PruningChecker.Prune;
@@ -35,20 +36,22 @@ final class PruningProbe {
     return prunes;
   }
 
-  void observePrune(Subtree subtree, Duration lagBound) {
+  void observePrune(Subtree subtree) {
     // A store-only subtree has this file already, so there the create is rejected.
     String path = subtree.path() + "/a.b";
     String key = path.substring(1);
     if (!subtree.executeCall(new Call.Put(path, new Content(0, 1), false)).isAnswer()) {
       return;
     }
-    awaitState(subtree, path, state -> !state.getObjectKey().startsWith(".listguard/"));
+    Runnable listDirectory =
+        () -> subtree.executeCall(new Call.ListDirectory(subtree.path(), false));
+    awaitState(path, state -> !state.getObjectKey().startsWith(".listguard/"), listDirectory);
     subtree.executeUntilAnswered(new Call.Delete(path, false));
-    // Polling finds the time of a prune, but its own LISTs would mask a pruner that sends none.
-    if (ThreadLocalRandom.current().nextBoolean()) {
-      sleepUninterruptibly(lagBound.multipliedBy(4).plusSeconds(8));
-    }
-    awaitState(subtree, path, state -> state.getIndexState() != Explanation.IndexState.TOMBSTONE);
+    // Listings check for a reappearance. Without them, each LIST of the directory is the pruner's.
+    awaitState(
+        path,
+        state -> state.getIndexState() != Explanation.IndexState.TOMBSTONE,
+        ThreadLocalRandom.current().nextBoolean() ? listDirectory : () -> {});
     prunes.add(new Prune(key, Instant.now()));
     findings.incrementCount(Findings.OBSERVED_PRUNE_COUNT);
     for (int i = 0; i < STORE_SAMPLE_COUNT; i++) {
@@ -62,18 +65,19 @@ final class PruningProbe {
     }
   }
 
-  private void awaitState(Subtree subtree, String path, Predicate<Explanation> condition) {
+  private void awaitState(String path, Predicate<Explanation> condition, Runnable afterEachPoll) {
+    var request = OverlayRequest.newBuilder().setExplain(path).setIndexOnly(true);
     Duration timeout = Subtree.ANSWER_TIMEOUT.multipliedBy(2);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (System.nanoTime() < deadlineNanos) {
       try {
-        if (condition.test(inspector.explainPath(path))) {
+        if (condition.test(inspector.sendOverlay(request).getExplanation())) {
           return;
         }
       } catch (ListGuardException e) {
         findings.incrementCount("failed_explain_count");
       }
-      subtree.executeCall(new Call.ListDirectory(subtree.path(), false));
+      afterEachPoll.run();
       sleepUninterruptibly(POLL_INTERVAL);
     }
     throw new IllegalStateException(path + " was not copied or pruned within " + timeout);

@@ -7,14 +7,18 @@ import io.listguard.verification.history.Content;
 import io.listguard.verification.history.RandomCalls;
 import io.listguard.verification.history.Result;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +28,10 @@ final class Scenarios {
   /** Bounds the concurrent mutations of a history, which the checker's cost is exponential in. */
   private static final int WRITER_COUNT = 5;
 
-  private static final int READER_COUNT = 3;
+  private static final int MAX_PENDING_QUERIES = 64;
+  private static final Duration MAX_QUERY_INTERVAL = Duration.ofMillis(40);
   private static final int CALLS_PER_WRITER = 100;
+  private static final double BATCH_COMMIT_SHARE = 0.3;
   private static final List<Integer> JOB_FILE_COUNTS =
       List.of(10, 10, 10, 10, 10, 10, 100, 100, 100, 100, 100, 1000, 1000, 3000);
 
@@ -47,48 +53,91 @@ final class Scenarios {
     var calls = new RandomCalls(subtree.path());
     Runnable writer =
         () -> {
+          Call call = calls.generateCall(getRandom());
           for (int i = 0; i < CALLS_PER_WRITER && !stopRequested.getAsBoolean(); i++) {
+            Result result = subtree.executeCall(call);
             // A mutation with an unknown outcome stays concurrent, so it uses up this writer.
-            if (subtree.executeCall(calls.generateCall(getRandom())) instanceof Result.Unknown) {
+            if (result instanceof Result.Unknown) {
               return;
             }
+            call = calls.generateNextCall(call, result, getRandom());
             sleepUpTo(maxThinkTime);
           }
         };
-    startThreads(WRITER_COUNT, writer).join();
+    sendQueriesUntil(
+        startThreads(WRITER_COUNT, writer),
+        subtree,
+        () -> generateIndexQuery(calls),
+        MAX_QUERY_INTERVAL);
   }
 
-  /** The main job: write, commit by one rename and delete, with readers on both names. */
+  /** The main job: write, commit by one rename or batch and delete, with readers on both names. */
   void runJob(Subtree subtree) {
     int fileCount = JOB_FILE_COUNTS.get(getRandom().nextInt(JOB_FILE_COUNTS.size()));
     String temporary = subtree.path() + "/_temporary";
     String output = subtree.path() + "/output";
     CompletableFuture<Void> job =
         startThreads(1, () -> writeJob(subtree, temporary, output, fileCount));
-    Runnable reader =
-        () -> {
-          while (!job.isDone()) {
-            String directory = getRandom().nextBoolean() ? temporary : output;
-            subtree.executeCall(generateQuery(subtree.path(), directory, fileCount));
-            sleepUpTo(Duration.ofMillis(40 + fileCount / 10));
-          }
-        };
-    CompletableFuture.allOf(job, startThreads(READER_COUNT, reader)).join();
+    sendQueriesUntil(
+        job,
+        subtree,
+        () ->
+            generateQuery(
+                subtree.path(), getRandom().nextBoolean() ? temporary : output, fileCount),
+        Duration.ofMillis(13 + fileCount / 30));
+  }
+
+  /** Queries do not wait for each other, so one that waits for a failed node delays no other. */
+  private static void sendQueriesUntil(
+      CompletableFuture<Void> writers,
+      Subtree subtree,
+      Supplier<Call> queries,
+      Duration maxInterval) {
+    Queue<CompletableFuture<Result>> pending = new ArrayDeque<>();
+    while (!writers.isDone()) {
+      pending.add(subtree.startCall(queries.get()));
+      if (pending.size() == MAX_PENDING_QUERIES) {
+        pending.remove().join();
+      }
+      sleepUpTo(maxInterval);
+    }
+    pending.forEach(CompletableFuture::join);
+    writers.join();
+  }
+
+  /** Leaves out reads of file bytes, which cost the store more than they cost the index. */
+  private static Call generateIndexQuery(RandomCalls calls) {
+    Call query = calls.generateQuery(getRandom());
+    return query instanceof Call.Read ? new Call.Lookup(query.path()) : query;
   }
 
   private void writeJob(Subtree subtree, String temporary, String output, int fileCount) {
     subtree.executeUntilAnswered(new Call.CreateDirectory(temporary));
-    // The other writers keep creating files during the commit, as straggling tasks do.
-    executeCalls(
-        subtree,
-        fileCount + 2 * WRITER_COUNT,
+    IntFunction<Call> createFile =
         index ->
-            index == fileCount
-                ? new Call.Rename(temporary, output, false)
-                : new Call.Put(
-                    formatFilePath(temporary, index),
-                    new Content(getRandom().nextLong(), 1 + index),
-                    false));
+            new Call.Put(
+                formatFilePath(temporary, index),
+                new Content(getRandom().nextLong(), 1 + index),
+                false);
+    if (getRandom().nextDouble() < BATCH_COMMIT_SHARE) {
+      subtree.executeUntilAnswered(new Call.CreateDirectory(output));
+      executeCalls(subtree, fileCount, createFile);
+      IntFunction<Call.Mutation> renameFile =
+          index ->
+              new Call.Rename(
+                  formatFilePath(temporary, index), formatFilePath(output, index), false);
+      subtree.executeUntilAnswered(
+          new Call.AtomicBatch(IntStream.range(0, fileCount).mapToObj(renameFile).toList()));
+    } else {
+      // The other writers keep creating files during the commit, as straggling tasks do.
+      executeCalls(
+          subtree,
+          fileCount + 2 * WRITER_COUNT,
+          index ->
+              index == fileCount
+                  ? new Call.Rename(temporary, output, false)
+                  : createFile.apply(index));
+    }
     // Some jobs are deleted before the reconciler copies them, some during it and some after.
     sleepUpTo(lagBound.multipliedBy(10));
     executeCalls(

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,15 +30,21 @@ record Subtree(String path, History history, List<ListGuardClient> clients) {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Runs and records {@code call} on a random client. */
-  Result executeCall(Call call) {
+  /** Starts {@code call} on a random client. The future completes once the result is recorded. */
+  CompletableFuture<Result> startCall(Call call) {
     int clientId = ThreadLocalRandom.current().nextInt(clients.size());
     Consumer<Result> recordResult = history.startCall(clientId, call);
-    Result result =
-        ClientCalls.executeCall(clients.get(clientId), call)
-            .completeOnTimeout(new Result.Unknown(), CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-            .join();
-    recordResult.accept(result);
+    return ClientCalls.executeCall(clients.get(clientId), call)
+        .completeOnTimeout(new Result.Unknown(), CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .thenApply(
+            result -> {
+              recordResult.accept(result);
+              return result;
+            });
+  }
+
+  Result executeCall(Call call) {
+    Result result = startCall(call).join();
     if (!result.isAnswer()) {
       sleepUninterruptibly(RETRY_DELAY);
     }

@@ -60,7 +60,7 @@ final class Workload {
       startWorker(mix.get(i % mix.size()));
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
-      startWorker(subtree -> probe.observePrune(subtree, lagBound));
+      startWorker(probe::observePrune);
     }
     startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
   }
@@ -102,7 +102,7 @@ final class Workload {
 
   /** Returns the number of answered calls so far, checked or not. */
   long countAnswers() {
-    return findings.getCounts().getOrDefault(Findings.CHECKED_OPERATION_COUNT, 0L)
+    return findings.getCount(Findings.CHECKED_OPERATION_COUNT)
         + liveSubtrees.stream()
             .flatMap(subtree -> subtree.history().getOperations().stream())
             .filter(operation -> operation.wasSent() && operation.result().isAnswer())

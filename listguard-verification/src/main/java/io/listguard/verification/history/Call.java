@@ -11,6 +11,9 @@ public sealed interface Call {
 
   record Put(String path, Content content, boolean overwrite) implements Mutation {}
 
+  /** Replaces the file at {@code path} only if its ETag is {@code expectedEtag}. */
+  record ConditionalPut(String path, Content content, String expectedEtag) implements Mutation {}
+
   record CreateDirectory(String path) implements Mutation {}
 
   /** With {@code overwrite}, a file replaces a file and a directory replaces an empty directory. */

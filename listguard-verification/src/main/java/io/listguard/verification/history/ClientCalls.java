@@ -31,6 +31,9 @@ public final class ClientCalls {
   }
 
   private static CompletableFuture<Result> sendCall(ListGuardClient client, Call call) {
+    if (call instanceof Call.ConditionalPut put) {
+      return sendConditionalPut(client, put);
+    }
     if (call instanceof Call.Mutation mutation) {
       return sendMutation(client, mutation).thenApply(unused -> new Result.Applied());
     }
@@ -44,6 +47,23 @@ public final class ClientCalls {
           .thenApply(bytes -> new Result.FoundFile(bytes.length, Content.computeEtag(bytes)));
     }
     return client.lookupAsync(call.path()).thenApply(ClientCalls::convertInfo);
+  }
+
+  /** Only for this call does {@code PRECONDITION_FAILED} describe the state of the namespace. */
+  private static CompletableFuture<Result> sendConditionalPut(
+      ListGuardClient client, Call.ConditionalPut put) {
+    CompletableFuture<Result> result =
+        client
+            .putAsync(
+                put.path(), put.content().toBytes(), CreateOptions.ifMatch(put.expectedEtag()))
+            .thenApply(unused -> new Result.Applied());
+    return Futures.recover(
+        result,
+        ListGuardException.class,
+        failure ->
+            failure.getCode() == ErrorCode.PRECONDITION_FAILED
+                ? CompletableFuture.completedFuture(new Result.Rejected(failure.getCode()))
+                : result);
   }
 
   private static CompletableFuture<?> sendMutation(ListGuardClient client, Call.Mutation mutation) {

@@ -13,18 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class FileVersions {
   private final Map<Long, Integer> lastReaderIndexByLength = new HashMap<>();
   private final Set<Integer> repeatedLengths = new HashSet<>();
+  private final Set<String> expectedEtags = new HashSet<>();
   private final Optional<Content> firstUnreadContent;
 
   FileVersions(List<Operation> operations) {
-    Set<Integer> writtenLengths = new HashSet<>();
     List<Content> contents = new ArrayList<>();
     for (int index = 0; index < operations.size(); index++) {
       Operation operation = operations.get(index);
       if (operation.call() instanceof Call.Put put) {
         contents.add(put.content());
-        if (!writtenLengths.add(put.content().length())) {
-          repeatedLengths.add(put.content().length());
-        }
+      } else if (operation.call() instanceof Call.ConditionalPut put) {
+        contents.add(put.content());
+        expectedEtags.add(put.expectedEtag());
       } else if (operation.result() instanceof Result.FoundFile file) {
         lastReaderIndexByLength.put(file.length(), index);
       } else if (operation.result() instanceof Result.Listed listed) {
@@ -33,6 +33,12 @@ final class FileVersions {
             lastReaderIndexByLength.put(entry.length(), index);
           }
         }
+      }
+    }
+    Set<Integer> writtenLengths = new HashSet<>();
+    for (Content content : contents) {
+      if (!writtenLengths.add(content.length())) {
+        repeatedLengths.add(content.length());
       }
     }
     firstUnreadContent = contents.stream().filter(this::isUnread).findFirst();
@@ -55,7 +61,9 @@ final class FileVersions {
         : lastReaderIndexByLength.get((long) content.length());
   }
 
+  /** A conditional write reads the version whose ETag it expects. */
   private boolean isUnread(Content content) {
-    return !lastReaderIndexByLength.containsKey((long) content.length());
+    return !lastReaderIndexByLength.containsKey((long) content.length())
+        && !expectedEtags.contains(content.computeEtag());
   }
 }

@@ -6,6 +6,7 @@ import static io.listguard.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static io.listguard.protocol.wire.ErrorCode.IS_A_DIRECTORY;
 import static io.listguard.protocol.wire.ErrorCode.NOT_A_DIRECTORY;
 import static io.listguard.protocol.wire.ErrorCode.NOT_FOUND;
+import static io.listguard.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 
 import io.listguard.protocol.wire.ErrorCode;
 import java.util.EnumSet;
@@ -43,8 +44,11 @@ final class NamespaceModel {
       addDestinationErrors(path, /* directory= */ true, /* overwrite= */ false, errors);
     } else if (!isFile(path) && !isDirectory(path)) {
       errors.add(NOT_FOUND);
-    } else if (call instanceof Call.Read && isDirectory(path)) {
+    } else if ((call instanceof Call.Read || call instanceof Call.ConditionalPut)
+        && isDirectory(path)) {
       errors.add(IS_A_DIRECTORY);
+    } else if (call instanceof Call.ConditionalPut put && !hasEtag(path, put.expectedEtag())) {
+      errors.add(PRECONDITION_FAILED);
     } else if (call instanceof Call.ListDirectory && isFile(path)) {
       errors.add(NOT_A_DIRECTORY);
     } else if (call instanceof Call.Delete delete && !delete.recursive() && hasChildren(path)) {
@@ -94,6 +98,8 @@ final class NamespaceModel {
 
   private void applyMutation(Call.Mutation mutation) {
     if (mutation instanceof Call.Put put) {
+      tree.setEntry(put.path(), put.content());
+    } else if (mutation instanceof Call.ConditionalPut put) {
       tree.setEntry(put.path(), put.content());
     } else if (mutation instanceof Call.AtomicBatch batch) {
       batch.steps().forEach(this::applyMutation);
@@ -154,6 +160,11 @@ final class NamespaceModel {
 
   private boolean isFile(String path) {
     return !path.equals("/") && tree.getEntry(path) != null;
+  }
+
+  private boolean hasEtag(String path, String etag) {
+    Content content = tree.getEntry(path);
+    return content != null && content.computeEtag().equals(etag);
   }
 
   private boolean isDirectory(String path) {

@@ -10,9 +10,9 @@ import java.util.TreeMap;
 
 /**
  * Checks prunes against the store's request log (G3). Before a prune, the object must have been
- * deleted, and a LIST within its directory must have covered its key a lag bound later. The {@code
- * explain} call that observes a prune sends one such LIST itself, so the log must have two. Keys
- * must be ASCII and never created again.
+ * deleted, and a LIST within its directory must have covered its key a lag bound later. The log
+ * does not name senders, so this is evidence of the pruner's LIST only if no client listed the
+ * directory. Keys must be ASCII and never created again.
  */
 public final class PruningChecker {
   /** The tombstone of an object at {@code key} was pruned no later than {@code observedTime}. */
@@ -31,15 +31,7 @@ public final class PruningChecker {
 
   private final NavigableMap<String, Evidence> evidenceByKey = new TreeMap<>();
 
-  private final int minListCount;
-
   public PruningChecker(List<Prune> prunes) {
-    this(prunes, 2);
-  }
-
-  /** A {@code minListCount} of 1 is for prunes that were observed without a store request. */
-  public PruningChecker(List<Prune> prunes, int minListCount) {
-    this.minListCount = minListCount;
     for (Prune prune : prunes) {
       evidenceByKey.put(prune.key(), new Evidence(prune.observedTime().toEpochMilli()));
     }
@@ -84,8 +76,7 @@ public final class PruningChecker {
   private boolean isVerified(Evidence evidence, Duration lagBound) {
     long settledMillis = evidence.lastDeleteMillis + lagBound.toMillis();
     return evidence.lastDeleteMillis > evidence.lastPutMillis
-        && evidence.listMillis.stream().filter(millis -> millis >= settledMillis).count()
-            >= minListCount;
+        && evidence.listMillis.stream().anyMatch(millis -> millis >= settledMillis);
   }
 
   private static Violation createViolation(String key, Evidence evidence) {

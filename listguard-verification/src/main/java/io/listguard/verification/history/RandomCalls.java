@@ -21,6 +21,15 @@ public final class RandomCalls {
     return random.nextBoolean() ? generateMutation(random) : generateQuery(random);
   }
 
+  /** Also generates batches, and conditional writes with the ETag that {@code previous} found. */
+  public Call generateNextCall(Call previous, Result previousResult, RandomGenerator random) {
+    if (previousResult instanceof Result.FoundFile file && random.nextBoolean()) {
+      String path = random.nextBoolean() ? previous.path() : generatePath(random);
+      return new Call.ConditionalPut(path, generateContent(random), file.etag());
+    }
+    return random.nextInt(10) == 0 ? generateBatch(random) : generateCall(random);
+  }
+
   public Call.Mutation generateMutation(RandomGenerator random) {
     String path = generatePath(random);
     return switch (random.nextInt(10)) {

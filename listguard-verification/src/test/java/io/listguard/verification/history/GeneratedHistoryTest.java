@@ -29,9 +29,30 @@ class GeneratedHistoryTest {
     compareWithExhaustiveSearch(seed, 8, 4, GeneratedHistoryTest::generateContendedCall);
   }
 
+  @Property(tries = 3000, seed = "4")
+  void agreesWithExhaustiveSearchOnConditionalWritesAndBatches(@ForAll long seed) {
+    compareWithExhaustiveSearch(seed, 8, 4, GeneratedHistoryTest::generateConditionalOrBatchCall);
+  }
+
+  private static Call generateConditionalOrBatchCall(RandomGenerator random) {
+    return switch (random.nextInt(8)) {
+      case 0, 1, 2 ->
+          new Call.ConditionalPut(
+              "/a", generateContent(random), generateContent(random).computeEtag());
+      case 3 ->
+          new Call.AtomicBatch(
+              List.of(new Call.Delete("/a", false), new Call.Rename("/b", "/a", false)));
+      default -> generateContendedCall(random);
+    };
+  }
+
+  private static Content generateContent(RandomGenerator random) {
+    return new Content(random.nextInt(2), random.nextInt(5));
+  }
+
   private static Call generateContendedCall(RandomGenerator random) {
     return switch (random.nextInt(9)) {
-      case 0, 1, 2 -> new Call.Put("/a", new Content(random.nextInt(2), random.nextInt(5)), true);
+      case 0, 1, 2 -> new Call.Put("/a", generateContent(random), true);
       case 3, 4 -> new Call.Delete("/a", false);
       case 5 -> new Call.Rename("/a", "/b", true);
       case 6 -> new Call.Read("/a");

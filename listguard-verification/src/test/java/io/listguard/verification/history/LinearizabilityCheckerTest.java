@@ -2,6 +2,7 @@ package io.listguard.verification.history;
 
 import static io.listguard.protocol.wire.ErrorCode.ALREADY_EXISTS;
 import static io.listguard.protocol.wire.ErrorCode.NOT_FOUND;
+import static io.listguard.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 import static io.listguard.protocol.wire.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +99,33 @@ class LinearizabilityCheckerTest {
     addConcurrent(new Call.Put("/f", FIRST, false));
     addSequential(new Call.Put("/f", SECOND, false), new Result.Rejected(ALREADY_EXISTS));
     assertWrong(new Call.Put("/f", SECOND, false), APPLIED, "ALREADY_EXISTS");
+  }
+
+  @Test
+  void rejectsTwoWinnersOfConditionalWrite() {
+    var put = new Call.ConditionalPut("/f", SECOND, FIRST.computeEtag());
+    addFiles("/f");
+    addConcurrent(put);
+    addSequential(put, new Result.Rejected(PRECONDITION_FAILED));
+    assertWrong(put, APPLIED, "PRECONDITION_FAILED");
+  }
+
+  @Test
+  void rejectsFailedConditionWithCurrentEtag() {
+    addFiles("/f");
+    assertWrong(
+        new Call.ConditionalPut("/f", SECOND, FIRST.computeEtag()),
+        new Result.Rejected(PRECONDITION_FAILED),
+        "expected Applied");
+  }
+
+  @Test
+  void rejectsPartialBatch() {
+    addFiles("/a", "/b");
+    addConcurrent(
+        new Call.AtomicBatch(
+            List.of(new Call.Rename("/a", "/c", false), new Call.Rename("/b", "/d", false))));
+    assertWrong(LIST_ALL, createListing("b", "c"), "unexpected entries");
   }
 
   @Test

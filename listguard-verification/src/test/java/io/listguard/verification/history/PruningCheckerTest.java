@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class PruningCheckerTest {
   private static final LoggedRequest DELETE = createWrite(10, S3Operation.DELETE);
   private static final LoggedRequest LIST = createListing(60, "d/", "", "");
-  private static final LoggedRequest OBSERVER_LIST = createListing(99, "d/f", "", "");
 
   @Test
   void acceptsListingOneLagBoundAfterDelete() {
@@ -57,7 +56,7 @@ class PruningCheckerTest {
   private static List<Violation> checkRequests(LoggedRequest... requests) {
     var checker =
         new PruningChecker(List.of(new PruningChecker.Prune("d/f", Instant.ofEpochMilli(100))));
-    checker.addRequest(OBSERVER_LIST);
+
     List.of(requests).forEach(checker::addRequest);
     return checker.findViolations(Duration.ofMillis(50));
   }

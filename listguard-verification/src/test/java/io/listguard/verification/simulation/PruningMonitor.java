@@ -106,7 +106,7 @@ final class PruningMonitor {
             .filter(request -> !wasDeletedDirectly.test(request.key()))
             .map(request -> new PruningChecker.Prune(request.key(), now))
             .toList();
-    var checker = new PruningChecker(hiddenObjects, /* minListCount= */ 1);
+    var checker = new PruningChecker(hiddenObjects);
     requests.forEach(checker::addRequest);
     violations.addAll(checker.findViolations(lag));
     pruneCount++;
