@@ -1,5 +1,7 @@
 # Functions shared by the peer scripts and fsbench.
 
+base_port=${BASE_PORT:-22000}
+
 # Prints the header comment of the calling script and exits with status 2.
 exit_with_usage() {
   sed -n '2,/^[^#]/s/^# \?//p' "$0" >&2
@@ -23,6 +25,11 @@ install_maven_artifacts() {
   } >"$directory/pom.xml"
   mvn -B -q -f "$directory/pom.xml" dependency:copy-dependencies -DoutputDirectory=lib -DincludeScope=runtime >&2
   touch "$directory/installed"
+}
+
+# install_hadoop_client VERSION: installs the jars on which fsbench runs.
+install_hadoop_client() {
+  install_maven_artifacts "$install_directory/hadoop-$1" "org.apache.hadoop:hadoop-common:$1"
 }
 
 # install_conda_packages DIRECTORY PACKAGE...: installs the programs into DIRECTORY/bin.
@@ -69,30 +76,18 @@ stop_peer() {
   rm -rf "$state_directory"
 }
 
-# run_command PEER_NAME start|stop DIRECTORY [ARGUMENT]...: "start" calls the script's start_peer function,
-# which prints the fsbench arguments, one per line.
+# run_command PEER_NAME install|start|stop DIRECTORY: "install" calls the script's install_peer function, and
+# "start" also its start_peer function, which prints the fsbench arguments, one per line.
 run_command() {
-  [[ $# -ge 3 && ($2 == start || $2 == stop) ]] || exit_with_usage
+  [[ $# == 3 && $2 =~ ^(install|start|stop)$ ]] || exit_with_usage
   install_directory=$(realpath -m "$3")
   state_directory=$install_directory/state/$1
-  stop_peer
+  [[ $2 == stop ]] || install_peer
+  [[ $2 == install ]] || stop_peer
   if [[ $2 == start ]]; then
     mkdir -p "$state_directory"
     cd "$state_directory"
     export AWS_EC2_METADATA_DISABLED=true
-    start_peer "${@:4}"
+    start_peer
   fi
-}
-
-# start_seaweedfs BASE_PORT [WEED_OPTION]...: the filer listens on BASE_PORT+4 (HTTP) and BASE_PORT+5 (gRPC).
-start_seaweedfs() {
-  local base_port=$1
-  install_conda_packages "$install_directory/seaweedfs" seaweedfs=4.18
-  start_process seaweedfs "$install_directory/seaweedfs/bin/weed" -logdir="$state_directory" server \
-    -dir="$state_directory" -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
-    -master.port="$base_port" -master.port.grpc=$((base_port + 1)) -master.volumeSizeLimitMB=256 \
-    -volume.port=$((base_port + 2)) -volume.port.grpc=$((base_port + 3)) -volume.max=32 \
-    -filer -filer.port=$((base_port + 4)) -filer.port.grpc=$((base_port + 5)) \
-    -filer.localSocket="$state_directory/filer.sock" "${@:2}"
-  wait_until is_port_open $((base_port + 5))
 }
