@@ -1,6 +1,7 @@
 package io.listguard.hadoop;
 
-import com.google.common.collect.ImmutableMap;
+import static io.listguard.client.HadoopKeys.VARIABLES_BY_KEY;
+
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.ListGuardClient;
 import java.io.IOException;
@@ -16,17 +17,6 @@ import org.apache.hadoop.security.ProviderUtils;
 record ClientSettings(
     Map<String, String> variables, Duration timeout, Duration storeTimeout, long partSize) {
   private static final String BUCKET_VARIABLE = "LISTGUARD_BUCKET";
-  private static final ImmutableMap<String, String> VARIABLES_BY_KEY =
-      ImmutableMap.of(
-          "fs.listguard.endpoints", "LISTGUARD_ENDPOINTS",
-          "fs.listguard.token", "LISTGUARD_TOKEN",
-          "fs.listguard.ca-certificate", "LISTGUARD_CA_CERTIFICATE",
-          "fs.listguard.bucket", BUCKET_VARIABLE,
-          "fs.listguard.store.endpoint", "LISTGUARD_STORE_ENDPOINT",
-          "fs.listguard.store.region", "AWS_REGION",
-          "fs.listguard.store.access-key", "AWS_ACCESS_KEY_ID",
-          "fs.listguard.store.secret-key", "AWS_SECRET_ACCESS_KEY");
-
   private static final Map<ClientSettings, ListGuardClient> SHARED_CLIENTS =
       new ConcurrentHashMap<>();
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.xml.XmlEscapers;
+import io.listguard.client.HadoopKeys;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.TlsSettings;
@@ -19,16 +20,6 @@ import java.util.TreeMap;
 /** Derives {@code cluster.env} and {@code core-site.xml} from the settings of the processes. */
 final class ClientFiles {
   private static final String HADOOP_DIRECTORY = "hadoop";
-  private static final ImmutableMap<String, String> VARIABLES_BY_HADOOP_KEY =
-      ImmutableMap.of(
-          "fs.listguard.endpoints", "LISTGUARD_ENDPOINTS",
-          "fs.listguard.token", "LISTGUARD_TOKEN",
-          "fs.listguard.ca-certificate", "LISTGUARD_CA_CERTIFICATE",
-          "fs.listguard.bucket", "LISTGUARD_BUCKET",
-          "fs.listguard.store.endpoint", "LISTGUARD_STORE_ENDPOINT",
-          "fs.listguard.store.region", "AWS_REGION",
-          "fs.listguard.store.access-key", "AWS_ACCESS_KEY_ID",
-          "fs.listguard.store.secret-key", "AWS_SECRET_ACCESS_KEY");
 
   private ClientFiles() {}
 
@@ -95,7 +86,7 @@ final class ClientFiles {
     var xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<configuration>\n");
     xml.append(
         formatProperty("fs.AbstractFileSystem.listguard.impl", "io.listguard.hadoop.ListGuardFs"));
-    VARIABLES_BY_HADOOP_KEY.forEach(
+    HadoopKeys.VARIABLES_BY_KEY.forEach(
         (key, variable) -> {
           if (variables.containsKey(variable)) {
             xml.append(formatProperty(key, variables.get(variable)));
