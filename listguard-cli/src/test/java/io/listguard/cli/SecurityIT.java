@@ -206,6 +206,7 @@ class SecurityIT {
               () -> writer.list("/"),
               () -> writer.lookup("/team-other/file"),
               () -> writer.createDirectory("/team2"),
+              () -> writer.createChecked("/team-other", CREATE),
               () -> writer.rename("/team/b", "/b"),
               () -> writer.rename("/team-other", "/team/c"),
               () -> writer.delete("/team-other", DeleteMode.RECURSIVE),

@@ -182,6 +182,24 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
+   * Like {@link #create}, but fails at once if {@code path} is a directory, or a file that {@code
+   * options} may not overwrite. The commit checks again.
+   */
+  public ListGuardOutputStream createChecked(String path, CreateOptions options)
+      throws ListGuardException {
+    return new ListGuardOutputStream(Calls.awaitMutation(createCheckedAsync(path, options)));
+  }
+
+  public CompletableFuture<Upload> createCheckedAsync(String path, CreateOptions options) {
+    return callWithNewPath(
+        path,
+        parsed ->
+            namespace
+                .resolveParentIfWritable(parsed, options)
+                .thenApply(parent -> new Upload(creator, parsed, parent, options, partSize)));
+  }
+
+  /**
    * Returns a key that the caller may write once, with its own store client, and then pass to
    * {@link #commitStagedAsync} of any client with the same token. The key's lease is renewed until
    * {@code upload} completes.

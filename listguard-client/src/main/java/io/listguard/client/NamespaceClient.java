@@ -10,7 +10,6 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.LookupRequest;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Lookups and mutations.
@@ -52,6 +52,22 @@ final class NamespaceClient {
   /** Returns the directory that {@code path} leads to at some instant during the call. */
   CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
     return resolve(path, createMissing, sender.createDeadline());
+  }
+
+  /** Resolves the parent of {@code path}, and fails if a file cannot be committed there now. */
+  CompletableFuture<ResolvedDirectory> resolveParentIfWritable(
+      NamespacePath path, CreateOptions options) {
+    Consumer<Entry> check =
+        existing -> {
+          if (existing.hasDirectory()) {
+            throw new RequestException(ErrorCode.IS_A_DIRECTORY, path + " is a directory");
+          }
+          if (!options.overwrite()) {
+            throw new RequestException(ErrorCode.ALREADY_EXISTS, path + " already exists");
+          }
+        };
+    return resolve(
+        path.getParent(), path.getName(), check, options.createParents(), sender.createDeadline());
   }
 
   CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
@@ -93,17 +109,30 @@ final class NamespaceClient {
 
   private CompletableFuture<ResolvedDirectory> resolve(
       NamespacePath path, boolean createMissing, long deadline) {
-    var request =
-        Request.newBuilder().setResolve(ResolveRequest.newBuilder().setPath(path.toString()));
+    return resolve(path, "", unused -> {}, createMissing, deadline);
+  }
+
+  /** Passes the entry at {@code childName}, if there is one, to {@code childCheck}. */
+  private CompletableFuture<ResolvedDirectory> resolve(
+      NamespacePath path,
+      String childName,
+      Consumer<Entry> childCheck,
+      boolean createMissing,
+      long deadline) {
+    var request = ResolveRequest.newBuilder().setPath(path.toString()).setChildName(childName);
     CompletableFuture<ResolvedDirectory> resolved =
         sender
-            .send(request, RetryPolicy.forRead(deadline))
-            .thenApply(RpcMessage::message)
+            .send(Request.newBuilder().setResolve(request), RetryPolicy.forRead(deadline))
             .thenApply(
-                response ->
-                    handles.add(
-                        new ResolvedDirectory(
-                            path, response.getResolve(), response.getIncarnation())));
+                reply -> {
+                  Response response = reply.message();
+                  if (response.hasResolvedChild()) {
+                    childCheck.accept(response.getResolvedChild());
+                  }
+                  return handles.add(
+                      new ResolvedDirectory(
+                          path, response.getResolve(), response.getIncarnation()));
+                });
     return createMissing
         ? Calls.recover(resolved, ErrorCode.NOT_FOUND, () -> createUnlessPresent(path, deadline))
         : resolved;

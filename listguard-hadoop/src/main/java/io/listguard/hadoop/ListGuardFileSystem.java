@@ -6,7 +6,6 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
-import io.listguard.client.ListGuardOutputStream;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.protocol.listing.ListingCursor;
@@ -45,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The file system of {@code listguard://BUCKET/} URIs. docs/hadoop.md compares it with HDFS. */
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize() before any other method.
-public final class ListGuardFileSystem extends FileSystem {
+public class ListGuardFileSystem extends FileSystem {
   public static final String SCHEME = "listguard";
 
   private static final long DEFAULT_BLOCK_SIZE = 128 << 20;
@@ -188,18 +187,14 @@ public final class ListGuardFileSystem extends FileSystem {
     statistics.incrementWriteOps(1);
     String target = toClientPath(path);
     CreateOptions options = overwrite ? CreateOptions.OVERWRITE : CreateOptions.EXCLUSIVE;
-    // close() decides. This lookup shares the round trip of create() and only fails a writer early.
-    CompletableFuture<FileInfo> lookup = client.lookupAsync(target);
-    ListGuardOutputStream output;
     try {
-      output = client.create(target, createParents ? options.withParents() : options);
+      return new HadoopOutputStream(
+          client.createChecked(target, createParents ? options.withParents() : options),
+          target,
+          statistics);
     } catch (ListGuardException e) {
       throw HadoopErrors.translateFailure(e, target);
     }
-    if (awaitLookup(lookup, target).filter(info -> info.isDirectory() || !overwrite).isPresent()) {
-      throw new FileAlreadyExistsException(path + " already exists");
-    }
-    return new HadoopOutputStream(output, target, statistics);
   }
 
   @Override

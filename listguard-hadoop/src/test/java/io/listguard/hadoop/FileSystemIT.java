@@ -19,6 +19,7 @@ import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,16 @@ class FileSystemIT {
 
     assertThrows(FileAlreadyExistsException.class, loser::close);
     assertThat(fileSystem.getFileStatus(toPath("lock")).getLen()).isEqualTo(3);
+  }
+
+  @Test
+  void createFailsBeforeAnyByteIsWritten() throws IOException {
+    touch(fileSystem, toPath("a/file"));
+
+    assertThrows(
+        FileAlreadyExistsException.class, () -> fileSystem.create(toPath("a/file"), false));
+    assertThrows(FileAlreadyExistsException.class, () -> fileSystem.create(toPath("a"), true));
+    assertThrows(ParentNotDirectoryException.class, () -> fileSystem.create(toPath("a/file/b")));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
@@ -138,10 +139,7 @@ public final class IndexServices implements AutoCloseable {
           toReply(
               namespace.lookUp(NamespacePath.parse(request.getLookup().getPath())),
               Response.Builder::setLookup);
-      case RESOLVE ->
-          toReply(
-              namespace.resolve(NamespacePath.parse(request.getResolve().getPath())),
-              Response.Builder::setResolve);
+      case RESOLVE -> resolveDirectory(request.getResolve());
       case MUTATION -> {
         reconciler.checkBucketOwnership();
         yield toReply(
@@ -166,6 +164,15 @@ public final class IndexServices implements AutoCloseable {
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());
     };
+  }
+
+  private CompletableFuture<RpcMessage<Response>> resolveDirectory(ResolveRequest request) {
+    NamespacePath path = NamespacePath.parse(request.getPath());
+    return request.getChildName().isEmpty()
+        ? toReply(namespace.resolve(path), Response.Builder::setResolve)
+        : namespace
+            .resolveWithChild(path.resolve(request.getChildName()))
+            .thenApply(RpcMessage::of);
   }
 
   private static <T> CompletableFuture<RpcMessage<Response>> toReply(

@@ -10,6 +10,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.Response;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Index;
 import java.time.Duration;
@@ -54,40 +55,56 @@ public final class NamespaceService {
     return resolve(path, 0);
   }
 
+  /** Resolves the parent of {@code child} and looks up {@code child}, in one timestamp round. */
+  public CompletableFuture<Response> resolveWithChild(NamespacePath child) {
+    CompletableFuture<Long> round = index.takeTimestamp();
+    return resolve(child.getParent(), 0, round)
+        .thenCombine(
+            round.thenCompose(timestamp -> overlay.lookUp(child, timestamp)),
+            (handle, entry) -> {
+              Response.Builder response = Response.newBuilder().setResolve(handle);
+              entry.ifPresent(response::setResolvedChild);
+              return response.build();
+            });
+  }
+
   private CompletableFuture<DirectoryHandle> resolve(NamespacePath path, int conflictCount) {
-    return index
-        .takeTimestamp()
-        .thenCompose(
-            timestamp ->
-                paths
-                    .locate(path, timestamp)
-                    .thenCompose(
-                        location -> {
-                          if (location instanceof Location.Directory found) {
-                            return CompletableFuture.completedFuture(
-                                found.directory().toHandle(timestamp).build());
-                          }
-                          if (location instanceof Location.Unindexed unindexed) {
-                            return Futures.recover(
-                                adoptBoundary(path, unindexed.boundary(), timestamp)
-                                    .thenCompose(unused -> resolve(path, conflictCount)),
-                                ConflictException.class,
-                                conflict -> {
-                                  if (conflictCount == MAX_RESOLVE_CONFLICTS) {
-                                    throw new RequestException(
-                                        ErrorCode.OVERLOADED,
-                                        "Contention on " + path + "; retry later");
-                                  }
-                                  return Futures.backOff(
-                                          scheduler, conflictCount, INITIAL_DELAY, MAX_DELAY)
-                                      .thenCompose(unused -> resolve(path, conflictCount + 1));
-                                });
-                          }
-                          boolean missing =
-                              location instanceof Location.Absent absent && !absent.underFile();
-                          throw NamespaceErrors.create(
-                              missing ? ErrorCode.NOT_FOUND : ErrorCode.NOT_A_DIRECTORY, path);
-                        }));
+    return resolve(path, conflictCount, index.takeTimestamp());
+  }
+
+  private CompletableFuture<DirectoryHandle> resolve(
+      NamespacePath path, int conflictCount, CompletableFuture<Long> round) {
+    return round.thenCompose(
+        timestamp ->
+            paths
+                .locate(path, timestamp)
+                .thenCompose(
+                    location -> {
+                      if (location instanceof Location.Directory found) {
+                        return CompletableFuture.completedFuture(
+                            found.directory().toHandle(timestamp).build());
+                      }
+                      if (location instanceof Location.Unindexed unindexed) {
+                        return Futures.recover(
+                            adoptBoundary(path, unindexed.boundary(), timestamp)
+                                .thenCompose(unused -> resolve(path, conflictCount)),
+                            ConflictException.class,
+                            conflict -> {
+                              if (conflictCount == MAX_RESOLVE_CONFLICTS) {
+                                throw new RequestException(
+                                    ErrorCode.OVERLOADED,
+                                    "Contention on " + path + "; retry later");
+                              }
+                              return Futures.backOff(
+                                      scheduler, conflictCount, INITIAL_DELAY, MAX_DELAY)
+                                  .thenCompose(unused -> resolve(path, conflictCount + 1));
+                            });
+                      }
+                      boolean missing =
+                          location instanceof Location.Absent absent && !absent.underFile();
+                      throw NamespaceErrors.create(
+                          missing ? ErrorCode.NOT_FOUND : ErrorCode.NOT_A_DIRECTORY, path);
+                    }));
   }
 
   private CompletableFuture<Long> adoptBoundary(

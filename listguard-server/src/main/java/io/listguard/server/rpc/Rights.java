@@ -9,6 +9,7 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.Target;
 import java.util.stream.Stream;
@@ -80,7 +81,7 @@ public final class Rights {
   public static Stream<String> getPaths(Request request) {
     return switch (request.getBodyCase()) {
       case LOOKUP -> Stream.of(request.getLookup().getPath());
-      case RESOLVE -> Stream.of(request.getResolve().getPath());
+      case RESOLVE -> Stream.of(getDeepestPath(request.getResolve()));
       case LIST -> Stream.of(request.getList().getPath());
       case MUTATION -> getTargets(request.getMutation()).map(Target::getPath);
       case OVERLAY ->
@@ -94,6 +95,11 @@ public final class Rights {
               });
       case ADMIN, BODY_NOT_SET -> Stream.of("/");
     };
+  }
+
+  private static String getDeepestPath(ResolveRequest request) {
+    return request.getPath()
+        + (request.getChildName().isEmpty() ? "" : "/" + request.getChildName());
   }
 
   private static Stream<Target> getTargets(MutationRequest mutation) {
