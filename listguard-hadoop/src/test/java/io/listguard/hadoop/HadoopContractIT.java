@@ -1,6 +1,8 @@
 package io.listguard.hadoop;
 
+import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.contract.AbstractContractBulkDeleteTest;
 import org.apache.hadoop.fs.contract.AbstractContractContentSummaryTest;
 import org.apache.hadoop.fs.contract.AbstractContractCopyFromLocalTest;
@@ -22,8 +24,20 @@ class HadoopContractIT {
   @Nested
   class BulkDeleteContract extends AbstractContractBulkDeleteTest {
     @Override
+    protected int getExpectedPageSize() {
+      return 250;
+    }
+
+    @Override
     protected AbstractFSContract createContract(Configuration configuration) {
-      return new ListGuardContract(configuration);
+      return new ListGuardContract(configuration) {
+        @Override
+        public FileSystem getTestFileSystem() throws IOException {
+          Configuration settings = SharedCluster.createConfiguration();
+          settings.set("fs.listguard.impl", BulkDeleteFileSystem.class.getName());
+          return FileSystem.newInstance(SharedCluster.getUri(), settings);
+        }
+      };
     }
   }
 

@@ -1,5 +1,6 @@
 package io.listguard.hadoop;
 
+import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -8,7 +9,7 @@ import org.apache.hadoop.fs.contract.AbstractFSContract;
 import org.apache.hadoop.fs.contract.ContractOptions;
 
 /** What ListGuard declares to Hadoop's contract tests. docs/hadoop.md gives the reasons. */
-final class ListGuardContract extends AbstractFSContract {
+class ListGuardContract extends AbstractFSContract {
   ListGuardContract(Configuration configuration) {
     super(configuration);
     for (String option :
@@ -33,7 +34,7 @@ final class ListGuardContract extends AbstractFSContract {
   }
 
   @Override
-  public FileSystem getTestFileSystem() {
+  public FileSystem getTestFileSystem() throws IOException {
     return SharedCluster.getFileSystem();
   }
 
