@@ -6,7 +6,10 @@ import java.io.InputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cat", description = "Write a file to standard output.")
+@Command(
+    name = "cat",
+    description = "Write a file to standard output.",
+    footer = "%nExample:%n  listguard cat /events/day=1/part-0.csv | head")
 final class CatCommand extends ClientCommand {
   @Parameters(paramLabel = "PATH", description = "A file.")
   String path = "";

@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "du", description = "Count the bytes, files and directories under a path.")
+@Command(
+    name = "du",
+    description = "Count the bytes, files and directories under a path.",
+    footer = "%nExample:%n  listguard du /events")
 final class DiskUsageCommand extends ClientCommand {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;

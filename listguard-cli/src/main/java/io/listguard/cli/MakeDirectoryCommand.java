@@ -6,7 +6,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "mkdir", description = "Create a directory.")
+@Command(
+    name = "mkdir",
+    description = "Create a directory.",
+    footer = "%nExample:%n  listguard mkdir -p /warehouse/events")
 final class MakeDirectoryCommand extends ClientCommand {
   @Option(
       names = {"-p", "--parents"},

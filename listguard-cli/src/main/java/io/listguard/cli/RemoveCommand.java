@@ -7,7 +7,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "rm", description = "Atomically delete a file or a directory.")
+@Command(
+    name = "rm",
+    description = "Atomically delete a file or a directory.",
+    footer = "%nExample:%n  listguard rm -r /events/day=1")
 final class RemoveCommand extends ClientCommand {
   @Option(
       names = {"-r", "-R", "--recursive"},

@@ -11,7 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "stat", description = "Show the attributes of a file or directory.")
+@Command(
+    name = "stat",
+    description = "Show the attributes of a file or directory.",
+    footer = "%nExample:%n  listguard stat --json /events/day=1/part-0.csv")
 final class StatCommand extends ClientCommand {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
