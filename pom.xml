@@ -38,6 +38,11 @@
     <!-- SOFAJRaft's generated messages need the 3.25 runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <!-- The profile of the same name includes the tests with one of these tags. -->
+    <excluded.external-clients>external-clients</excluded.external-clients>
+    <excluded.spark>spark</excluded.spark>
+    <excluded.large-file>large-file</excluded.large-file>
+    <excludedGroups>${excluded.external-clients},${excluded.spark},${excluded.large-file}</excludedGroups>
   </properties>
 
   <dependencyManagement>
@@ -399,4 +404,28 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Needs aws, rclone and a python3 with boto3 on PATH, and downloads Spark 3. -->
+      <id>external-clients</id>
+      <properties>
+        <excluded.external-clients>nothing</excluded.external-clients>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Runs the other combinations of Spark version and committer. -->
+      <id>spark</id>
+      <properties>
+        <excluded.spark>nothing</excluded.spark>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Needs 20 GiB of disk. -->
+      <id>large-file</id>
+      <properties>
+        <excluded.large-file>nothing</excluded.large-file>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -15,7 +15,6 @@
   <properties>
     <hadoop.version>3.5.0</hadoop.version>
     <spark.api.version>3.5.10</spark.api.version>
-    <excludedGroups>spark,large-file</excludedGroups>
   </properties>
 
   <dependencies>
@@ -221,21 +220,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <!-- Downloads Spark and runs real jobs. -->
-      <id>spark</id>
-      <properties>
-        <excludedGroups>large-file</excludedGroups>
-      </properties>
-    </profile>
-    <profile>
-      <!-- Needs 20 GiB of disk. -->
-      <id>large-file</id>
-      <properties>
-        <excludedGroups>spark</excludedGroups>
-      </properties>
-    </profile>
-  </profiles>
 </project>

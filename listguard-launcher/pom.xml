@@ -12,10 +12,6 @@
   <artifactId>listguard-launcher</artifactId>
   <description>Starts and stops the processes of a local cluster.</description>
 
-  <properties>
-    <excludedGroups>external-clients</excludedGroups>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.listguard</groupId>
@@ -48,11 +44,7 @@
 
   <profiles>
     <profile>
-      <!-- Needs aws, rclone and a python3 with boto3 on PATH. -->
       <id>external-clients</id>
-      <properties>
-        <excludedGroups/>
-      </properties>
       <build>
         <plugins>
           <plugin>

@@ -26,7 +26,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks a 6 GiB file in a small heap, and prints its throughput beside that of the bare store. */
@@ -35,8 +34,13 @@ class LargeFileIT {
   private static final int BLOCK_SIZE = 1 << 20;
   private static final int BLOCK_COUNT = 6 << 10;
   private static final int BLOCKS_PER_PART = 16;
+  private static final int BLOCKS_PER_SLICE = 256;
   private static final int CONCURRENT_PART_COUNT = 4;
   private static final byte[] BLOCK = new byte[BLOCK_SIZE];
+
+  private interface Transfer {
+    void transferBlock(int index, boolean isLast) throws IOException;
+  }
 
   @Test
   void fileIsWrittenRenamedReconciledAndRead(@TempDir Path directory) throws Exception {
@@ -57,31 +61,52 @@ class LargeFileIT {
     }
   }
 
-  public static void main(String[] arguments) throws Throwable {
+  public static void main(String[] arguments) throws IOException {
     new SplittableRandom(1).nextBytes(BLOCK);
     try (ListGuardClient client = ListGuardClient.fromEnvironment();
         ObjectStore store = new S3ObjectStore(S3Config.fromEnvironment(System.getenv()))) {
-      printRate("write", () -> writeBlocks(client.create("/new", CreateOptions.EXCLUSIVE)));
+      compareRates(
+          "write",
+          createWriter(client.create("/new", CreateOptions.EXCLUSIVE)),
+          createDirectWriter(store));
+      store.deleteObject("direct", null).join();
+
       client.rename("/new", "/large");
       OverlayRequest request = OverlayRequest.newBuilder().setGetBacklog("/").build();
       Duration timeout = Duration.ofMinutes(10);
       await()
           .atMost(timeout)
+          .pollInterval(Duration.ofSeconds(2))
           .until(() -> client.sendOverlay(request, timeout).getBacklog().getConverged());
 
-      printRate("read", () -> checkBlocks(client.open("/large")));
       long length = (long) BLOCK_SIZE * BLOCK_COUNT;
-      printRate(
-          "direct_read", () -> checkBlocks(store.openObject("large", null, 0, length).join()));
-      printRate("direct_write", () -> uploadDirectly(store));
+      try (InputStream guarded = client.open("/large");
+          InputStream direct = store.openObject("large", null, 0, length).join()) {
+        compareRates("read", createChecker(guarded), createChecker(direct));
+      }
     }
   }
 
-  private static void printRate(String name, Executable transfer) throws Throwable {
+  /** The transfers alternate, so that a change in the machine's load affects both. */
+  private static void compareRates(String name, Transfer guarded, Transfer direct)
+      throws IOException {
+    long guardedNanos = 0;
+    long directNanos = 0;
+    for (int index = 0; index < BLOCK_COUNT; index += BLOCKS_PER_SLICE) {
+      guardedNanos += timeSlice(guarded, index);
+      directNanos += timeSlice(direct, index);
+    }
+    System.out.println(name + "_mib_per_second " + Math.round(BLOCK_COUNT * 1e9 / guardedNanos));
+    System.out.println(
+        "direct_" + name + "_mib_per_second " + Math.round(BLOCK_COUNT * 1e9 / directNanos));
+  }
+
+  private static long timeSlice(Transfer transfer, int firstIndex) throws IOException {
     long startNanos = System.nanoTime();
-    transfer.execute();
-    double rate = BLOCK_COUNT * 1e9 / (System.nanoTime() - startNanos);
-    System.out.println(name + "_mib_per_second " + Math.round(rate));
+    for (int index = firstIndex; index < firstIndex + BLOCKS_PER_SLICE; index++) {
+      transfer.transferBlock(index, index == BLOCK_COUNT - 1);
+    }
+    return System.nanoTime() - startNanos;
   }
 
   /** Returns the shared block, marked with its index. */
@@ -90,34 +115,44 @@ class LargeFileIT {
     return BLOCK;
   }
 
-  private static void writeBlocks(OutputStream output) throws IOException {
-    for (int index = 0; index < BLOCK_COUNT; index++) {
+  private static Transfer createWriter(OutputStream output) {
+    return (index, isLast) -> {
       output.write(getBlock(index));
-    }
-    output.close();
-  }
-
-  private static void checkBlocks(InputStream input) throws IOException {
-    try (input) {
-      byte[] actual = new byte[BLOCK_SIZE];
-      for (int index = 0; index < BLOCK_COUNT; index++) {
-        assertThat(input.readNBytes(actual, 0, BLOCK_SIZE)).isEqualTo(BLOCK_SIZE);
-        assertThat(Arrays.mismatch(actual, getBlock(index))).isEqualTo(-1);
+      if (isLast) {
+        output.close();
       }
-      assertThat(input.read()).isEqualTo(-1);
-    }
+    };
   }
 
-  private static void uploadDirectly(ObjectStore store) {
+  private static Transfer createChecker(InputStream input) {
+    byte[] actual = new byte[BLOCK_SIZE];
+    return (index, isLast) -> {
+      assertThat(input.readNBytes(actual, 0, BLOCK_SIZE)).isEqualTo(BLOCK_SIZE);
+      assertThat(Arrays.mismatch(actual, getBlock(index))).isEqualTo(-1);
+      if (isLast) {
+        assertThat(input.read()).isEqualTo(-1);
+      }
+    };
+  }
+
+  /** Sends one prepared buffer as every part, with the client's part size and concurrency. */
+  private static Transfer createDirectWriter(ObjectStore store) {
     MultipartUpload upload = store.createUpload("direct", ObjectMetadata.EMPTY, null).join();
-    ByteBuffer content = ByteBuffer.allocate(BLOCKS_PER_PART * BLOCK_SIZE);
+    byte[] content = new byte[BLOCKS_PER_PART * BLOCK_SIZE];
+    new SplittableRandom(2).nextBytes(content);
     List<CompletableFuture<UploadedPart>> parts = new ArrayList<>();
-    for (int index = 0; index < BLOCK_COUNT / BLOCKS_PER_PART; index++) {
-      if (index >= CONCURRENT_PART_COUNT) {
-        parts.get(index - CONCURRENT_PART_COUNT).join();
+    return (index, isLast) -> {
+      if (index % BLOCKS_PER_PART == 0) {
+        if (parts.size() >= CONCURRENT_PART_COUNT) {
+          parts.get(parts.size() - CONCURRENT_PART_COUNT).join();
+        }
+        parts.add(store.uploadPart(upload, parts.size() + 1, ByteBuffer.wrap(content), null));
       }
-      parts.add(store.uploadPart(upload, index + 1, content, null));
-    }
-    store.completeUpload(upload, parts.stream().map(CompletableFuture::join).toList(), null).join();
+      if (isLast) {
+        store
+            .completeUpload(upload, parts.stream().map(CompletableFuture::join).toList(), null)
+            .join();
+      }
+    };
   }
 }

@@ -15,15 +15,25 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the Spark example on the shaded jar, and kills an index node at the first written file. */
-@Tag("spark")
 class SparkIT {
-  @ParameterizedTest
-  @CsvSource({"spark-sql_2.12, 3.5.10, index-0", "spark-sql_2.13, 4.3.0, index-1"})
-  void atomicCommitterShowsOnlyWholeJobs(String artifact, String version, String killedNode)
+  @Test
+  @Tag("external-clients")
+  void atomicCommitterShowsOnlyWholeJobsOnSpark3() throws Exception {
+    checkAtomicCommits("spark-sql_2.12", "3.5.10", "index-0");
+  }
+
+  @Test
+  @Tag("spark")
+  void atomicCommitterShowsOnlyWholeJobsOnSpark4() throws Exception {
+    checkAtomicCommits("spark-sql_2.13", "4.3.0", "index-1");
+  }
+
+  private static void checkAtomicCommits(String artifact, String version, String killedNode)
       throws Exception {
     List<Long> fileCounts =
         runExample(
@@ -36,6 +46,7 @@ class SparkIT {
   }
 
   @ParameterizedTest
+  @Tag("spark")
   @CsvSource({"spark-sql_2.12, 3.5.10, 1, index-2", "spark-sql_2.13, 4.3.0, 2, index-0"})
   void stockCommitterWorksButShowsPartialJobs(
       String artifact, String version, int algorithm, String killedNode) throws Exception {
