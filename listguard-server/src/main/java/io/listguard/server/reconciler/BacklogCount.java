@@ -12,6 +12,7 @@ import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.SlotKey;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,13 @@ final class BacklogCount {
   private static final int MAX_COUNTED_ROWS = 4096;
 
   private static final int MAX_CONCURRENT_LOOKUPS = 64;
+
+  /** One task, claim or released object. */
+  private record Item(CompletableFuture<Boolean> affectsPath, String problem) {
+    Item(boolean affectsPath) {
+      this(completedFuture(affectsPath), "");
+    }
+  }
 
   private final ReconcilerContext context;
   private final NamespacePath path;
@@ -79,15 +87,7 @@ final class BacklogCount {
   private CompletableFuture<Void> countRows(WorkQueue queue, int partition) {
     var matchCount = new AtomicInteger();
     Function<StoredRow, CompletableFuture<Void>> countRow =
-        row ->
-            affectsPath(queue, row)
-                .thenAccept(
-                    affects -> {
-                      if (affects) {
-                        matchCount.incrementAndGet();
-                        addRow(queue, row);
-                      }
-                    });
+        row -> countItems(queue, row).thenAccept(matchCount::addAndGet);
     return context
         .rows()
         .scanRows(
@@ -104,8 +104,23 @@ final class BacklogCount {
             });
   }
 
-  private void addRow(WorkQueue queue, StoredRow row) {
-    String problem = queue.parseState(row).problem();
+  /** Adds the items of {@code row} that affect the path, and returns their number. */
+  private CompletableFuture<Integer> countItems(WorkQueue queue, StoredRow row) {
+    return Futures.mapAll(
+            parseItems(queue, row),
+            item ->
+                item.affectsPath()
+                    .thenApply(
+                        affects -> {
+                          if (affects) {
+                            addItem(queue, row, item.problem());
+                          }
+                          return affects;
+                        }))
+        .thenApply(results -> Collections.frequency(results, true));
+  }
+
+  private void addItem(WorkQueue queue, StoredRow row, String problem) {
     if (!problem.isEmpty()) {
       backlog.addProblems(1, problem);
     } else if (queue == WorkQueue.NAMES && row.parse(SlotTask.parser()).getSuspectVersion() != 0) {
@@ -118,28 +133,41 @@ final class BacklogCount {
     }
   }
 
-  private CompletableFuture<Boolean> affectsPath(WorkQueue queue, StoredRow row) {
-    if (path.isRoot()) {
-      return completedFuture(true);
-    }
+  private List<Item> parseItems(WorkQueue queue, StoredRow row) {
     return switch (queue) {
-      case HOLDS, IMPORTS -> completedFuture(overlaps(row.parse(ImportTask.parser()).getPrefix()));
+      case HOLDS, IMPORTS ->
+          List.of(new Item(overlaps(row.parse(ImportTask.parser()).getPrefix())));
       case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
-          completedFuture(overlaps(row.parse(DirectoryTask.parser()).getPrefix()));
-      case NAMES -> affectsPath(Schema.getSlotKey(row));
-      case CLAIMS -> {
-        Claim claim = row.parse(Claim.parser());
-        yield claim.hasWrite() && StagingKeys.isStagingKey(Schema.getObjectKey(row))
-            ? affectsPath(
-                new SlotKey(claim.getWrite().getDirectoryId(), claim.getWrite().getName()))
-            : completedFuture(containsKey(Schema.getObjectKey(row)));
-      }
-      case RELEASED_OBJECTS -> completedFuture(containsKey(Schema.getObjectKey(row)));
-      case UPLOAD_LEASES -> completedFuture(false);
+          List.of(new Item(overlaps(row.parse(DirectoryTask.parser()).getPrefix())));
+      case NAMES ->
+          List.of(
+              new Item(
+                  affectsPath(Schema.getSlotKey(row)), row.parse(SlotTask.parser()).getProblem()));
+      case CLAIMS ->
+          ClaimRows.parseClaims(row).entrySet().stream()
+              .map(claim -> toItem(claim.getKey(), claim.getValue()))
+              .toList();
+      case RELEASED_OBJECTS ->
+          WorkRecorder.parseReleasedEtags(row).keySet().stream()
+              .map(key -> new Item(containsKey(key)))
+              .toList();
+      case UPLOAD_LEASES -> List.of(new Item(path.isRoot()));
     };
   }
 
+  private Item toItem(String key, Claim claim) {
+    return new Item(
+        claim.hasWrite() && StagingKeys.isStagingKey(key)
+            ? affectsPath(
+                new SlotKey(claim.getWrite().getDirectoryId(), claim.getWrite().getName()))
+            : completedFuture(containsKey(key)),
+        claim.getProblem());
+  }
+
   private CompletableFuture<Boolean> affectsPath(SlotKey slot) {
+    if (path.isRoot()) {
+      return completedFuture(true);
+    }
     return directoryPrefixes
         .computeIfAbsent(slot.directoryId(), this::findPrefix)
         .thenApply(

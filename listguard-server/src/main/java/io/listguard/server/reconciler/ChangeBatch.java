@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Independent changes, committed in a few background transactions. A change that conflicts is
@@ -22,11 +23,11 @@ import java.util.function.Consumer;
  */
 final class ChangeBatch {
   /** Keeps a transaction near the background share of one log entry. */
-  private static final int MAX_CHANGES_PER_TRANSACTION = 512;
+  static final int MAX_ITEMS_PER_TRANSACTION = 512;
 
   private static final int MAX_BISECTION_DEPTH = 3;
 
-  private record Change(Consumer<Transaction> writer, Runnable onCommit) {}
+  private record Change(int itemCount, Consumer<Transaction> writer, Runnable onCommit) {}
 
   private final Index index;
   private final Consumer<Transaction> precondition;
@@ -47,10 +48,16 @@ final class ChangeBatch {
     add(partition, change, () -> {});
   }
 
-  synchronized void add(int partition, Consumer<Transaction> change, Runnable onCommit) {
+  void add(int partition, Consumer<Transaction> change, Runnable onCommit) {
+    add(partition, 1, change, onCommit);
+  }
+
+  /** Adds an atomic change of {@code itemCount} files or objects. */
+  synchronized void add(
+      int partition, int itemCount, Consumer<Transaction> change, Runnable onCommit) {
     changes
         .computeIfAbsent(partition, unused -> new ArrayList<>())
-        .add(new Change(change, onCommit));
+        .add(new Change(itemCount, change, onCommit));
   }
 
   /** Adds a change in the partition of {@code row}. */
@@ -75,31 +82,61 @@ final class ChangeBatch {
     List<List<Change>> chunks = new ArrayList<>();
     changes
         .values()
-        .forEach(group -> chunks.addAll(Lists.partition(group, MAX_CHANGES_PER_TRANSACTION)));
+        .forEach(
+            group ->
+                chunks.addAll(
+                    partitionByWeight(group, Change::itemCount, MAX_ITEMS_PER_TRANSACTION)));
     return Futures.mapAll(chunks, this::commitChunk).thenApply(results -> !results.contains(false));
   }
 
+  /** Splits {@code items} into runs of at most {@code maxWeight}, or of one heavier item. */
+  static <T> List<List<T>> partitionByWeight(
+      List<T> items, ToIntFunction<T> weigher, int maxWeight) {
+    List<List<T>> runs = new ArrayList<>();
+    int runWeight = 0;
+    for (T item : items) {
+      int weight = weigher.applyAsInt(item);
+      if (runs.isEmpty() || runWeight + weight > maxWeight) {
+        runs.add(new ArrayList<>());
+        runWeight = 0;
+      }
+      runs.get(runs.size() - 1).add(item);
+      runWeight += weight;
+    }
+    return runs;
+  }
+
   private CompletableFuture<Boolean> commitChunk(List<Change> chunk) {
-    return commitTogether(chunk, (change, transaction) -> change.writer().accept(transaction))
+    return commitTogether(
+            chunk,
+            (part, transaction) -> {
+              part.forEach(change -> change.writer().accept(transaction));
+              return part;
+            })
         .thenApply(
-            committed -> {
+            parts -> {
+              List<Change> committed = parts.stream().flatMap(List::stream).toList();
               committed.forEach(change -> change.onCommit().run());
               return committed.size() == chunk.size();
             });
   }
 
-  /** Tries {@code items} in one transaction, bisects on conflict, and returns those committed. */
-  <T> CompletableFuture<List<T>> commitTogether(List<T> items, BiConsumer<T, Transaction> writer) {
+  /**
+   * Tries {@code items} in one transaction, and bisects on conflict. Returns the result of {@code
+   * writer} for each transaction that committed.
+   */
+  <T, R> CompletableFuture<List<R>> commitTogether(
+      List<T> items, BiFunction<List<T>, Transaction, R> writer) {
     return commitOrBisect(items, writer, 0);
   }
 
-  private <T> CompletableFuture<List<T>> commitOrBisect(
-      List<T> items, BiConsumer<T, Transaction> writer, int depth) {
+  private <T, R> CompletableFuture<List<R>> commitOrBisect(
+      List<T> items, BiFunction<List<T>, Transaction, R> writer, int depth) {
     Transaction transaction = index.beginBackgroundTransaction();
     precondition.accept(transaction);
-    items.forEach(item -> writer.accept(item, transaction));
+    R result = writer.apply(items, transaction);
     return Futures.recover(
-        transaction.commit().thenApply(unused -> items),
+        transaction.commit().thenApply(unused -> List.of(result)),
         ConflictException.class,
         conflict -> {
           if (items.size() == 1 || depth == MAX_BISECTION_DEPTH) {

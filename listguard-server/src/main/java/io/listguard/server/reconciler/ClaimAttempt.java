@@ -13,6 +13,10 @@ import java.util.function.Consumer;
  * @param change adds the conditions of the claim, and the writes that go with it
  */
 record ClaimAttempt(String key, Claim claim, FileEntry source, Consumer<Transaction> change) {
+  ClaimAttempt withClaim(Claim.Builder replacement) {
+    return new ClaimAttempt(key, replacement.build(), source, change);
+  }
+
   /** Returns the first attempt to write a file, or a marker, at an unowned {@code key}. */
   static ClaimAttempt createWrite(
       ReconcilerContext context,

@@ -11,7 +11,6 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.Marker;
-import io.listguard.server.reconciler.proto.ReleasedObject;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
@@ -19,11 +18,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +43,32 @@ final class ClaimResolver {
     FOREIGN
   }
 
-  /** {@code precondition} requires that the row which grants the key is unchanged. */
-  private record SettledClaim(String key, Claim claim, Consumer<Transaction> precondition) {
+  /** {@code row} grants the key, and may grant others too. */
+  private record SettledClaim(String key, Claim claim, StoredRow row) {
     SettledClaim withClaim(Claim.Builder replacement) {
-      return new SettledClaim(key, replacement.build(), precondition);
+      return new SettledClaim(key, replacement.build(), row);
     }
   }
 
   private record Finding(
       SettledClaim settled, Occupant occupant, String etag, Instant lastModified) {}
+
+  /** What follows the claims of one row. Each is in exactly one of the lists. */
+  private static final class RowDecision {
+    final List<Finding> verifiedWrites = new ArrayList<>();
+    final List<String> verifiedDeletes = new ArrayList<>();
+    final List<ClaimAttempt> attempts = new ArrayList<>();
+    final List<SettledClaim> postponed = new ArrayList<>();
+
+    int getClaimCount() {
+      return verifiedWrites.size() + verifiedDeletes.size() + attempts.size() + postponed.size();
+    }
+
+    boolean isOneBatchOfAttempts() {
+      return attempts.size() == getClaimCount()
+          && attempts.stream().map(attempt -> attempt.claim().hasWrite()).distinct().count() == 1;
+    }
+  }
 
   private final ReconcilerContext context;
   private final Schema schema;
@@ -74,10 +92,13 @@ final class ClaimResolver {
               Instant settledUpTo = now.minus(context.config().getSettleTime());
               List<SettledClaim> settled = new ArrayList<>();
               for (StoredRow row : rows) {
-                Claim claim = row.parse(Claim.parser());
-                if (Instant.ofEpochSecond(claim.getDeadlineEpochSecond()).isBefore(settledUpTo)) {
-                  settled.add(
-                      new SettledClaim(Schema.getObjectKey(row), claim, row::requireUnchanged));
+                Map<String, Claim> claims = ClaimRows.parseClaims(row);
+                if (claims.values().stream()
+                    .allMatch(
+                        claim ->
+                            Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
+                                .isBefore(settledUpTo))) {
+                  claims.forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
                 }
               }
               return resolveSettled(settled);
@@ -88,19 +109,13 @@ final class ClaimResolver {
   CompletableFuture<Void> claimReleased(List<StoredRow> rows) {
     List<SettledClaim> settled = new ArrayList<>();
     for (StoredRow row : rows) {
-      String key = Schema.getObjectKey(row);
-      var claim =
-          Claim.newBuilder()
-              .setId(context.recorder().createToken())
-              .setEtag(row.parse(ReleasedObject.parser()).getEtag());
-      settled.add(
-          new SettledClaim(
-              key,
-              claim.build(),
-              transaction -> {
-                row.delete(transaction);
-                schema.locateClaim(key).requireAbsent(transaction);
-              }));
+      WorkRecorder.parseReleasedEtags(row)
+          .forEach(
+              (key, etag) -> {
+                var claim =
+                    Claim.newBuilder().setId(context.recorder().createToken()).setEtag(etag);
+                settled.add(new SettledClaim(key, claim.build(), row));
+              });
     }
     return resolveSettled(settled);
   }
@@ -176,7 +191,7 @@ final class ClaimResolver {
     private final Optional<DirectoryView> view;
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
-    private final List<ClaimAttempt> attempts = new ArrayList<>();
+    private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
     private final List<SettledClaim> interruptedWrites = new ArrayList<>();
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
 
@@ -196,10 +211,53 @@ final class ClaimResolver {
           resolveDelete(finding.settled(), finding.occupant());
         }
       }
+      List<List<ClaimAttempt>> attempts = new ArrayList<>();
+      decisions.forEach(
+          (row, decision) -> {
+            if (decision.isOneBatchOfAttempts()) {
+              attempts.add(decision.attempts);
+            } else {
+              changes.add(
+                  row.address().partition(),
+                  decision.getClaimCount(),
+                  transaction -> applyDecision(transaction, row, decision),
+                  () -> countVerified(decision));
+            }
+          });
       return reportLagViolations()
           .thenCompose(unused -> abortInterruptedUploads())
           .thenCompose(unused -> changes.commit())
-          .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}));
+          .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}))
+          .thenRun(() -> {});
+    }
+
+    /** Each claim that does not end gets a row of its own, for a later scan. */
+    private void applyDecision(Transaction transaction, StoredRow row, RowDecision decision) {
+      List<StoredRow> remainingRows =
+          Stream.concat(
+                  decision.postponed.stream()
+                      .map(settled -> Map.of(settled.key(), settled.claim())),
+                  decision.attempts.stream().map(attempt -> Map.of(attempt.key(), attempt.claim())))
+              .map(claim -> ClaimRows.createRow(schema, claim))
+              .toList();
+      remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
+      row.delete(transaction);
+      remainingRows.forEach(remaining -> remaining.put(transaction));
+      decision.verifiedDeletes.forEach(key -> schema.locateOwned(key).delete(transaction));
+      view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites));
+    }
+
+    private void countVerified(RowDecision decision) {
+      context
+          .monitor()
+          .countEvents(ReconcilerMonitor.Event.WRITTEN_OBJECT, decision.verifiedWrites.size());
+      context
+          .monitor()
+          .countEvents(ReconcilerMonitor.Event.DELETED_OBJECT, decision.verifiedDeletes.size());
+    }
+
+    private RowDecision getDecision(SettledClaim settled) {
+      return decisions.computeIfAbsent(settled.row(), unused -> new RowDecision());
     }
 
     private void resolveWrite(Finding finding) {
@@ -226,12 +284,11 @@ final class ClaimResolver {
       } else if (finding.occupant() == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
       } else if (switchedNames.add(name)) {
-        // A second switch in this transaction would replace the first and leak its copy. That claim
+        getDecision(settled).verifiedWrites.add(finding);
+      } else {
+        // A second switch in this transaction would replace the first and leak its copy. This claim
         // waits for the next scan, which finds the slot changed.
-        endClaim(
-            settled,
-            ReconcilerMonitor.Event.WRITTEN_OBJECT,
-            transaction -> switchToCopy(transaction, view.get(), finding));
+        getDecision(settled).postponed.add(settled);
       }
     }
 
@@ -241,10 +298,7 @@ final class ClaimResolver {
         postponeForForeignObject(settled);
       } else if (occupant == Occupant.NONE
           && (claim.getAcknowledged() || !claim.getProblem().isEmpty())) {
-        endClaim(
-            settled,
-            ReconcilerMonitor.Event.DELETED_OBJECT,
-            schema.locateOwned(settled.key())::delete);
+        getDecision(settled).verifiedDeletes.add(settled.key());
       } else {
         if (claim.getAcknowledged()) {
           contradictedClaims.add(settled);
@@ -255,17 +309,9 @@ final class ClaimResolver {
     }
 
     private void retry(SettledClaim settled, FileEntry source) {
-      attempts.add(
-          new ClaimAttempt(settled.key(), settled.claim(), source, settled.precondition()));
-    }
-
-    private void endClaim(
-        SettledClaim settled, ReconcilerMonitor.Event event, Consumer<Transaction> change) {
-      RowAddress address = schema.locateClaim(settled.key());
-      changes.add(
-          address.partition(),
-          settled.precondition().andThen(address::delete).andThen(change),
-          () -> context.monitor().countEvent(event));
+      getDecision(settled)
+          .attempts
+          .add(new ClaimAttempt(settled.key(), settled.claim(), source, settled.row()::delete));
     }
 
     /** Moves the deadline without sending a request, so that the key is checked again later. */
@@ -276,23 +322,22 @@ final class ClaimResolver {
               .setDeadlineEpochSecond(
                   Math.max(
                       settled.claim().getDeadlineEpochSecond(),
-                      context.clock().getLastEpochSecond()));
-      RowAddress address = schema.locateClaim(settled.key());
-      changes.add(
-          address.partition(),
-          settled.precondition().andThen(transaction -> address.put(transaction, claim.build())));
+                      context.clock().getLastEpochSecond()))
+              .setDueTimestamp(
+                  context.recorder().getDueTimestamp(context.config().getSettleTime()));
+      getDecision(settled).postponed.add(settled.withClaim(claim));
     }
 
     /** After a pause, the store may differ because another node has resolved the claim. */
     private CompletableFuture<Void> reportLagViolations() {
       return context
           .rows()
-          .findRows(contradictedClaims, settled -> schema.locateClaim(settled.key()))
+          .findRows(contradictedClaims, settled -> settled.row().address())
           .thenAccept(rows -> rows.forEach(this::reportIfUnchanged));
     }
 
     private void reportIfUnchanged(SettledClaim settled, StoredRow row) {
-      if (row.parse(Claim.parser()).equals(settled.claim())) {
+      if (row.equals(settled.row())) {
         context
             .monitor()
             .reportLagViolation(
@@ -312,6 +357,16 @@ final class ClaimResolver {
           keys.stream().reduce(Strings::commonPrefix).orElseThrow(),
           pending -> completedFuture(keys.contains(pending.upload().key())));
     }
+  }
+
+  private void switchToCopies(Transaction transaction, DirectoryView view, List<Finding> findings) {
+    Map<SlotKey, FileEntry> sources = new LinkedHashMap<>();
+    for (Finding finding : findings) {
+      String name = finding.settled().claim().getWrite().getName();
+      sources.put(view.getSlotKey(name), view.getSlot(name).getEntry().getFile());
+      switchToCopy(transaction, view, finding);
+    }
+    context.recorder().releaseFiles(transaction, sources);
   }
 
   private void switchToCopy(Transaction transaction, DirectoryView view, Finding finding) {
@@ -334,7 +389,6 @@ final class ClaimResolver {
                       .setCopyEpochSecond(finding.lastModified().getEpochSecond())
                       .setObjectEtag(getStoredEtag(entry.getFile(), finding)))
               .build());
-      context.recorder().releaseFile(transaction, slot, entry.getFile());
     }
     if (marker || StagingKeys.isStagingKey(key)) {
       context.recorder().addSlotTask(transaction, slot, Duration.ZERO);

@@ -1,9 +1,10 @@
 package io.listguard.server.reconciler;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.math.LongMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStore;
@@ -11,12 +12,15 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.transaction.Periodic;
 import io.listguard.server.transaction.Transaction;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The only code that changes natural keys.
@@ -25,7 +29,7 @@ import java.util.function.Consumer;
  * so that the store rejects it after that deadline. A paused node can therefore do no harm.
  */
 final class ClaimSender {
-  private static final int MAX_WRITES_PER_BATCH = 64;
+  private static final int MAX_WRITES_PER_BATCH = 256;
   private static final int MAX_WINDOW_DOUBLINGS = 3;
   private static final long ASSUMED_COPY_BYTES_PER_SECOND = 16 << 20;
   private static final Duration MAX_WINDOW = ObjectStore.MAX_DEADLINE_DISTANCE.minusMinutes(1);
@@ -33,123 +37,175 @@ final class ClaimSender {
   /** This many keys of a batch delete count as one request. */
   private static final int DELETED_KEYS_PER_PERMIT = 16;
 
+  /** What the claims of one row have in common. Their windows differ by less than a factor of 2. */
+  private record BatchKey(String parentPrefix, boolean writing, int windowLog2) {}
+
+  /** Committed attempts, and the row of their claims. */
+  private record ClaimedBatch(StoredRow row, List<ClaimAttempt> attempts) {}
+
   private final ReconcilerContext context;
   private final ConcurrencyLimiter limiter;
   private final ObjectWriter writer;
+  private final Duration requestWindow;
 
   ClaimSender(ReconcilerContext context, ObjectWriter writer) {
     this.context = context;
     this.limiter = new ConcurrencyLimiter(context.scheduler(), context.config().maxStoreRequests());
     this.writer = writer;
+    this.requestWindow = context.config().getRequestWindow();
   }
 
-  /** Completes once the claims are committed or have conflicted. Their requests continue. */
-  CompletableFuture<Void> startAttempts(
-      List<ClaimAttempt> attempts, Consumer<Transaction> precondition) {
-    List<ClaimAttempt> writes = new ArrayList<>();
-    List<ClaimAttempt> deletes = new ArrayList<>();
-    attempts.forEach(attempt -> (attempt.claim().hasWrite() ? writes : deletes).add(attempt));
+  /**
+   * Claims keys of one directory, and returns the attempts whose claims were committed. Their
+   * requests continue.
+   *
+   * @param groups each is committed as a whole, and has only writes or only deletes of sibling keys
+   */
+  CompletableFuture<List<ClaimAttempt>> startAttempts(
+      List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
     int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, context.config().maxStoreRequests());
-    List<List<ClaimAttempt>> batches = new ArrayList<>(Lists.partition(writes, writeBatchSize));
-    batches.addAll(Lists.partition(deletes, ObjectStore.MAX_KEYS_PER_REQUEST));
-    return Futures.runAll(batches, batch -> startBatch(batch, precondition));
+    List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
+    Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
+        .forEach(
+            (key, similar) ->
+                batches.addAll(
+                    ChangeBatch.partitionByWeight(
+                        similar,
+                        List::size,
+                        key.writing() ? writeBatchSize : ObjectStore.MAX_KEYS_PER_REQUEST)));
+    return Futures.mapAll(batches, batch -> startBatch(batch, precondition))
+        .thenApply(
+            results ->
+                results.stream()
+                    .flatMap(List::stream)
+                    .flatMap(batch -> batch.attempts().stream())
+                    .toList());
+  }
+
+  private BatchKey getBatchKey(ClaimAttempt attempt) {
+    return new BatchKey(
+        Schema.getParentPrefix(attempt.key()),
+        attempt.claim().hasWrite(),
+        LongMath.log2(getWindow(attempt).toSeconds(), RoundingMode.FLOOR));
+  }
+
+  private Duration getWindow(ClaimAttempt attempt) {
+    Duration firstWindow =
+        requestWindow.plusSeconds(attempt.source().getLength() / ASSUMED_COPY_BYTES_PER_SECOND);
+    int doublingCount = Math.min(attempt.claim().getAttemptCount() / 2, MAX_WINDOW_DOUBLINGS);
+    return Comparators.min(firstWindow.multipliedBy(1L << doublingCount), MAX_WINDOW);
   }
 
   /** The deadline is chosen after the wait for permits, so that no request expires in a queue. */
-  private CompletableFuture<Void> startBatch(
-      List<ClaimAttempt> batch, Consumer<Transaction> precondition) {
-    boolean writing = batch.get(0).claim().hasWrite();
-    var claimed = new CompletableFuture<List<ClaimAttempt>>();
+  private CompletableFuture<List<ClaimedBatch>> startBatch(
+      List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
+    boolean writing = groups.get(0).get(0).claim().hasWrite();
+    int keyCount = groups.stream().mapToInt(List::size).sum();
+    var claims = new ChangeBatch(context.index(), precondition);
+    var claimed = new CompletableFuture<List<ClaimedBatch>>();
+    var results = new ChangeBatch(context.index());
+    Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
+        batch ->
+            (writing ? sendWrites(batch.attempts()) : sendDeletes(batch.attempts()))
+                .thenAccept(sent -> recordResults(batch.row(), sent, results));
     Periodic.ignoreResult(
         limiter
             .run(
-                writing ? batch.size() : 1 + batch.size() / DELETED_KEYS_PER_PERMIT,
+                writing ? keyCount : 1 + keyCount / DELETED_KEYS_PER_PERMIT,
                 () -> {
                   Futures.forward(
                       Futures.call(context.clock()::readTime)
-                          .thenCompose(now -> commitClaims(batch, precondition, now)),
+                          .thenCompose(
+                              now ->
+                                  claims.commitTogether(
+                                      groups,
+                                      (part, transaction) -> writeClaims(transaction, part, now))),
                       claimed);
                   return claimed.thenComposeAsync(
-                      committed -> {
-                        var results = new ChangeBatch(context.index());
-                        return (writing
-                                ? sendWrites(committed, results)
-                                : sendDeletes(committed, results))
-                            .thenApply(unused -> results);
-                      },
-                      context.scheduler());
+                      batches -> Futures.runAll(batches, sendRequests), context.scheduler());
                 })
-            .thenCompose(ChangeBatch::commit)
+            .thenCompose(unused -> results.commit())
             .exceptionally(context.monitor()::reportFailure));
-    return claimed.thenRun(() -> {});
+    return claimed;
   }
 
-  private CompletableFuture<List<ClaimAttempt>> commitClaims(
-      List<ClaimAttempt> batch, Consumer<Transaction> precondition, Instant now) {
-    return new ChangeBatch(context.index(), precondition)
-        .commitTogether(
-            batch.stream().map(attempt -> setDeadline(attempt, now)).toList(),
-            (attempt, transaction) -> {
-              attempt.change().accept(transaction);
-              context.schema().locateClaim(attempt.key()).put(transaction, attempt.claim());
-            });
+  private ClaimedBatch writeClaims(
+      Transaction transaction, List<List<ClaimAttempt>> groups, Instant now) {
+    List<ClaimAttempt> planned = groups.stream().flatMap(List::stream).toList();
+    Duration window = Collections.max(Lists.transform(planned, this::getWindow));
+    long deadline = now.plus(window).getEpochSecond();
+    long dueTimestamp =
+        context.recorder().getDueTimestamp(window.plus(context.config().getSettleTime()));
+    List<ClaimAttempt> attempts =
+        planned.stream()
+            .map(
+                attempt ->
+                    attempt.withClaim(
+                        attempt.claim().toBuilder()
+                            .setDeadlineEpochSecond(deadline)
+                            .setDueTimestamp(dueTimestamp)
+                            .setAttemptCount(attempt.claim().getAttemptCount() + 1)
+                            .clearAcknowledged()))
+            .toList();
+    StoredRow row = createRow(attempts);
+    // An attempt that renews a claim in this row replaces the condition with its own.
+    row.address().requireAbsent(transaction);
+    attempts.forEach(attempt -> attempt.change().accept(transaction));
+    row.put(transaction);
+    return new ClaimedBatch(row, attempts);
   }
 
-  private ClaimAttempt setDeadline(ClaimAttempt attempt, Instant now) {
-    int attemptCount = attempt.claim().getAttemptCount();
-    Duration window =
-        context
-            .config()
-            .getRequestWindow()
-            .plusSeconds(attempt.source().getLength() / ASSUMED_COPY_BYTES_PER_SECOND)
-            .multipliedBy(1L << Math.min(attemptCount / 2, MAX_WINDOW_DOUBLINGS));
-    Claim claim =
-        attempt.claim().toBuilder()
-            .setDeadlineEpochSecond(now.plus(Comparators.min(window, MAX_WINDOW)).getEpochSecond())
-            .setAttemptCount(attemptCount + 1)
-            .clearAcknowledged()
-            .build();
-    return new ClaimAttempt(attempt.key(), claim, attempt.source(), attempt.change());
+  private StoredRow createRow(List<ClaimAttempt> attempts) {
+    return ClaimRows.createRow(
+        context.schema(),
+        Maps.transformValues(Maps.uniqueIndex(attempts, ClaimAttempt::key), ClaimAttempt::claim));
   }
 
-  private CompletableFuture<Void> sendWrites(List<ClaimAttempt> attempts, ChangeBatch results) {
-    return Futures.runAll(
+  private void recordResults(StoredRow row, List<ClaimAttempt> sent, ChangeBatch results) {
+    StoredRow updated = createRow(sent);
+    if (!updated.equals(row)) {
+      results.add(
+          row,
+          transaction -> {
+            row.requireUnchanged(transaction);
+            updated.put(transaction);
+          });
+    }
+  }
+
+  /** Returns {@code attempts} with the result of each in its claim. */
+  private CompletableFuture<List<ClaimAttempt>> sendWrites(List<ClaimAttempt> attempts) {
+    return Futures.mapAll(
         attempts,
         attempt ->
             Futures.call(() -> writer.writeObject(attempt))
                 .handle(
-                    (etag, failure) -> {
-                      if (failure == null) {
-                        recordResult(attempt, acknowledge(attempt).setEtag(etag), results);
-                      } else {
-                        recordFailure(attempt, Futures.unwrap(failure), results);
-                      }
-                      return null;
-                    }));
+                    (etag, failure) ->
+                        failure == null
+                            ? attempt.withClaim(acknowledge(attempt).setEtag(etag))
+                            : recordFailure(attempt, Futures.unwrap(failure))));
   }
 
-  private CompletableFuture<Void> sendDeletes(List<ClaimAttempt> attempts, ChangeBatch results) {
-    if (attempts.isEmpty()) {
-      return completedFuture(null);
-    }
+  private CompletableFuture<List<ClaimAttempt>> sendDeletes(List<ClaimAttempt> attempts) {
     Instant deadline = Instant.ofEpochSecond(attempts.get(0).claim().getDeadlineEpochSecond());
     return writer
         .deleteObjects(attempts.stream().map(ClaimAttempt::key).toList(), deadline)
-        .handle(
+        .handleAsync(
             (keyFailures, batchFailure) -> {
+              List<ClaimAttempt> sent = new ArrayList<>();
               for (ClaimAttempt attempt : attempts) {
                 Throwable failure =
                     batchFailure == null
                         ? keyFailures.get(attempt.key())
                         : Futures.unwrap(batchFailure);
-                if (failure == null) {
-                  recordResult(attempt, acknowledge(attempt), results);
-                } else {
-                  recordFailure(attempt, failure, results);
-                }
+                sent.add(
+                    failure == null
+                        ? attempt.withClaim(acknowledge(attempt))
+                        : recordFailure(attempt, failure));
               }
-              return null;
-            });
+              return sent;
+            },
+            context.scheduler());
   }
 
   private static Claim.Builder acknowledge(ClaimAttempt attempt) {
@@ -157,7 +213,7 @@ final class ClaimSender {
   }
 
   /** The claim is renewed in any case. A first attempt may just have met a lagging source. */
-  private void recordFailure(ClaimAttempt attempt, Throwable failure, ChangeBatch results) {
+  private ClaimAttempt recordFailure(ClaimAttempt attempt, Throwable failure) {
     context.monitor().countEvent(ReconcilerMonitor.Event.FAILED_REQUEST);
     boolean temporary =
         failure instanceof ObjectStoreException e
@@ -168,13 +224,8 @@ final class ClaimSender {
               ? "copy '" + attempt.source().getObjectKey() + "' to"
               : "delete";
       String problem = "Cannot %s '%s': %s".formatted(action, attempt.key(), failure.getMessage());
-      recordResult(attempt, attempt.claim().toBuilder().setProblem(problem), results);
+      return attempt.withClaim(attempt.claim().toBuilder().setProblem(problem));
     }
-  }
-
-  private void recordResult(ClaimAttempt attempt, Claim.Builder result, ChangeBatch results) {
-    results.replaceRow(
-        new StoredRow(context.schema().locateClaim(attempt.key()), attempt.claim().toByteString()),
-        result.build());
+    return attempt;
   }
 }

@@ -1,9 +1,12 @@
 package io.listguard.server.reconciler;
 
+import com.google.common.collect.Maps;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Slot;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,6 +20,16 @@ record DirectoryView(
     long timestamp,
     boolean merged,
     Map<String, Slot> slots) {
+  /** Returns this view with {@code page}, which was read later, as its slots. */
+  DirectoryView withSlots(List<NamedSlot> page) {
+    return new DirectoryView(
+        directory,
+        prefix,
+        timestamp,
+        merged,
+        Maps.transformValues(Maps.uniqueIndex(page, NamedSlot::getName), NamedSlot::getSlot));
+  }
+
   Slot getSlot(String name) {
     return slots.getOrDefault(name, Slot.getDefaultInstance());
   }

@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Explanation;
 import io.listguard.server.namespace.IndexedDirectory;
@@ -90,12 +91,12 @@ record Explainer(ReconcilerContext context) {
                     .setStoreShowsPrefix(observation.contains(key + "/")))
         .thenCompose(
             unused ->
-                context.rows().findRows(StoreProbe.getKeyForms(key), context.schema()::locateClaim))
-        .thenAccept(
-            claims ->
-                claims.forEach(
-                    (claimedKey, row) ->
-                        explanation.addNotes(describeClaim(claimedKey, row.parse(Claim.parser())))))
+                Futures.mapAll(
+                    StoreProbe.getKeyForms(key),
+                    form ->
+                        ClaimRows.findClaim(context.rows(), form)
+                            .thenApply(found -> found.map(claim -> describeClaim(form, claim)))))
+        .thenAccept(notes -> notes.forEach(note -> note.ifPresent(explanation::addNotes)))
         .thenCompose(unused -> context.rows().isHeld(key + "/"))
         .thenAccept(
             held -> {

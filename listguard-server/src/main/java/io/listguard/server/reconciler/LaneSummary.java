@@ -1,8 +1,8 @@
 package io.listguard.server.reconciler;
 
-/** What one scan of a lane found. It is not changed after the scan. */
+/** What a scan of a lane, or of a part of it, found. It is not changed after the scan. */
 final class LaneSummary {
-  long rowCount;
+  long itemCount;
   long problemCount;
   String sampleProblem = "";
 
@@ -11,12 +11,22 @@ final class LaneSummary {
 
   long earliestDueTimestamp = Long.MAX_VALUE;
 
+  void addAll(LaneSummary other) {
+    itemCount += other.itemCount;
+    problemCount += other.problemCount;
+    if (other.problemCount > 0) {
+      sampleProblem = other.sampleProblem;
+    }
+    overdueNanos = Math.max(overdueNanos, other.overdueNanos);
+    earliestDueTimestamp = Math.min(earliestDueTimestamp, other.earliestDueTimestamp);
+  }
+
   void addRow(WorkQueue.State state, long timestamp) {
-    rowCount++;
+    itemCount += state.itemCount();
     earliestDueTimestamp = Math.min(earliestDueTimestamp, state.dueTimestamp());
-    if (!state.problem().isEmpty()) {
-      problemCount++;
-      sampleProblem = state.problem();
+    if (!state.problems().isEmpty()) {
+      problemCount += state.problems().size();
+      sampleProblem = state.problems().get(0);
     } else if (state.dueTimestamp() != 0) {
       overdueNanos = Math.max(overdueNanos, timestamp - state.dueTimestamp());
     }

@@ -2,6 +2,8 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Futures;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.server.reconciler.proto.Marker;
@@ -19,7 +21,21 @@ import org.jspecify.annotations.Nullable;
  * Gives each empty directory a marker at its path. It releases the markers that a rename left
  * behind, and its own marker once the directory has a child.
  */
-record MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
+final class MarkerKeeper {
+  private static final int MAX_CHECKED_DIRECTORIES = 10_000;
+
+  private final ReconcilerContext context;
+  private final ClaimSender sender;
+
+  /** The timestamp of each directory's last check, which covered every earlier change of a slot. */
+  private final Cache<Long, Long> checkTimestamps =
+      Caffeine.newBuilder().maximumSize(MAX_CHECKED_DIRECTORIES).executor(Runnable::run).build();
+
+  MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
+    this.context = context;
+    this.sender = sender;
+  }
+
   /** Returns the keys at which a directory with {@code prefix} can have a marker. */
   static List<String> getMarkerKeys(String prefix) {
     return prefix.isEmpty()
@@ -30,11 +46,10 @@ record MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
 
   static void releaseMarker(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
     marker.delete(transaction);
-    recorder.releaseObject(
+    recorder.releaseObjects(
         transaction,
         marker.address().partition(),
-        getObjectKey(marker),
-        marker.parse(Marker.parser()).getEtag());
+        Map.of(getObjectKey(marker), marker.parse(Marker.parser()).getEtag()));
   }
 
   private static String getObjectKey(StoredRow marker) {
@@ -43,14 +58,24 @@ record MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
 
   /** Runs the directory's marker {@code task}. Without one, it queues one if any work is needed. */
   CompletableFuture<Void> reconcileMarkers(DirectoryView view, @Nullable PendingSlot task) {
+    long directoryId = view.directory().getId();
+    Long checkTimestamp = checkTimestamps.getIfPresent(directoryId);
+    // After a mass delete, an emptiness check for each page would skip every delete marker again.
+    if (task == null
+        && checkTimestamp != null
+        && view.slots().values().stream()
+            .allMatch(slot -> slot.getVersion() != 0 && slot.getVersion() <= checkTimestamp)) {
+      return completedFuture(null);
+    }
     CompletableFuture<Void> reconciled =
         context
             .rows()
-            .readMarkers(view.directory().getId())
+            .readMarkers(directoryId)
             .thenCompose(
                 markers ->
                     needsMarker(view)
-                        .thenCompose(needed -> applyDecision(view, task, markers, needed)));
+                        .thenCompose(needed -> applyDecision(view, task, markers, needed)))
+            .thenRun(() -> checkTimestamps.put(directoryId, view.timestamp()));
     // The emptiness of a busy merged directory stays unknown, which must not stop its other tasks.
     return Futures.recover(
         reconciled, ConflictException.class, conflict -> queueTask(view, List.of()));
@@ -123,7 +148,9 @@ record MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
                               ClaimAttempt attempt =
                                   ClaimAttempt.createWrite(
                                       context, view, Schema.MARKER_NAME, key, task.row()::delete);
-                              return sender.startAttempts(List.of(attempt), view::requireUnmoved);
+                              return sender
+                                  .startAttempts(List.of(List.of(attempt)), view::requireUnmoved)
+                                  .thenRun(() -> {});
                             }));
   }
 

@@ -2,7 +2,10 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -20,7 +23,9 @@ import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Periodic;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,7 +43,9 @@ import java.util.function.Supplier;
 public final class Reconciler implements AutoCloseable {
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
   private static final int MAX_CONCURRENT_SCANS = 16;
+  private static final int MAX_CACHED_PATHS = 50_000;
   private static final Duration MAX_DIRECTORY_SCAN_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIN_SCAN_STAGGER = Duration.ofMillis(500);
 
   private final ReconcilerContext context;
   private final IntPredicate isLeader;
@@ -79,6 +86,7 @@ public final class Reconciler implements AutoCloseable {
                 new ConcurrencyLimiter(scheduler, recorder.config().maxStoreRequests())),
             new StoreClock(scheduler, store),
             new ReconcilerMonitor(scheduler, metrics),
+            Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build(),
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES),
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS));
     this.isLeader = isLeader;
@@ -96,11 +104,14 @@ public final class Reconciler implements AutoCloseable {
     var claims = new ClaimResolver(context, sender, writer);
     var staging =
         new StagingCollector(context, leases, writer, new StagingKeys(config.incarnation()));
-    var walker = new SubtreeWalker(context);
+    var relocator = new Relocator(context, sender);
+    var walker =
+        new SubtreeWalker(
+            context, relocator, new ConcurrencyLimiter(context.scheduler(), MAX_CONCURRENT_SCANS));
     var slots =
         new SlotTaskRunner(
             context,
-            new Relocator(context, sender),
+            relocator,
             new Pruner(context),
             new MarkerKeeper(context, sender),
             importer.directChanges());
@@ -111,18 +122,16 @@ public final class Reconciler implements AutoCloseable {
               staging.deleteReleased(rows.stream().filter(isStaged).toList()),
               claims.claimReleased(rows.stream().filter(isStaged.negate()).toList()));
         };
-    var fileScanner =
-        new WorkScanner(
-            context,
-            this::isDriver,
-            Map.of(
-                WorkQueue.NAMES, slots::runTasks,
-                WorkQueue.CLAIMS, claims::resolveClaims,
-                WorkQueue.RELEASED_OBJECTS, deleteReleased,
-                WorkQueue.UPLOAD_LEASES, staging::revokeLeases));
+    Map<WorkQueue, WorkScanner.Handler> fileHandlers =
+        Map.of(
+            WorkQueue.NAMES, slots::runTasks,
+            WorkQueue.CLAIMS, claims::resolveClaims,
+            WorkQueue.RELEASED_OBJECTS, deleteReleased,
+            WorkQueue.UPLOAD_LEASES, staging::revokeLeases);
     var directoryScanner =
         new WorkScanner(
             context,
+            context.schema().getPartitions(),
             this::isDriver,
             Map.of(
                 WorkQueue.HOLDS, importer::runImports,
@@ -132,11 +141,28 @@ public final class Reconciler implements AutoCloseable {
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
     runPeriodically(shortInterval, ownership::tryConfirm);
     runPeriodically(shortInterval, directoryScanner::startScans);
-    runPeriodically(config.getScanInterval(), fileScanner::startScans);
+    startStaggeredScans(fileHandlers);
     int sweepingPartition = context.index().getPartitionCount() - 1;
     runPeriodically(
         config.leaseDuration().dividedBy(2),
         () -> isDriver(sweepingPartition) ? staging.sweepAbandoned() : completedFuture(null));
+  }
+
+  /** Spreads the lanes over the scan interval, so that their work does not start in one burst. */
+  private void startStaggeredScans(Map<WorkQueue, WorkScanner.Handler> handlers) {
+    Duration interval = context.config().getScanInterval();
+    List<Integer> partitions = context.schema().getPartitions();
+    int phaseCount = (int) Math.max(1, interval.dividedBy(MIN_SCAN_STAGGER));
+    for (List<Integer> drivers :
+        Lists.partition(
+            partitions, IntMath.divide(partitions.size(), phaseCount, RoundingMode.CEILING))) {
+      var scanner = new WorkScanner(context, drivers, this::isDriver, handlers);
+      context
+          .scheduler()
+          .schedule(
+              interval.multipliedBy(drivers.get(0)).dividedBy(partitions.size()),
+              () -> runPeriodically(interval, scanner::startScans));
+    }
   }
 
   private void runPeriodically(Duration interval, Supplier<CompletableFuture<Void>> task) {

@@ -64,7 +64,7 @@ public record ReconcilerConfig(
   private static final Setting<Integer> MAX_STORE_REQUESTS =
       Setting.ofInt(
           "reconciler.max-store-requests",
-          256,
+          512,
           1,
           65_536,
           "The number of store writes, and of store reads, that one node's reconciler has in flight.");
@@ -132,7 +132,10 @@ public record ReconcilerConfig(
 
   /** Returns the usual time from the release of a natural key to the end of its delete claim. */
   Duration getDeleteTime() {
-    return deleteGrace.plus(getRequestWindow()).plus(getSettleTime());
+    return deleteGrace
+        .plus(getRequestWindow())
+        .plus(getSettleTime())
+        .plus(getScanInterval().multipliedBy(2));
   }
 
   /** Returns the interval between scans of the tables that have a row per file. */

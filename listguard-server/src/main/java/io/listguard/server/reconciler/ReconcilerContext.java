@@ -3,14 +3,18 @@ package io.listguard.server.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.base.Strings;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
@@ -19,6 +23,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +35,7 @@ import java.util.function.Function;
 /**
  * What the reconciler's stages share on one node.
  *
+ * @param lastPaths where each directory was last found, by directory id
  * @param directoryLimiter bounds the directories and prefixes that are being handled
  * @param scanLimiter bounds the directories that are being scanned, each a page at a time
  */
@@ -45,6 +51,7 @@ record ReconcilerContext(
     StoreProbe probe,
     StoreClock clock,
     ReconcilerMonitor monitor,
+    Cache<Long, NamespacePath> lastPaths,
     ConcurrencyLimiter directoryLimiter,
     ConcurrencyLimiter scanLimiter) {
   private static final int SLOT_PAGE_SIZE = 4096;
@@ -73,14 +80,35 @@ record ReconcilerContext(
         .takeTimestamp()
         .thenCompose(
             timestamp ->
-                namespace
-                    .getPaths()
-                    .findDirectory(directoryId, timestamp)
+                findDirectory(directoryId, timestamp)
                     .thenCompose(
                         found ->
                             found.isEmpty()
                                 ? completedFuture(Optional.empty())
                                 : readSlots(found.get(), names, timestamp)));
+  }
+
+  /** The path cache confirms a known path, whereas each parent link costs a request. */
+  private CompletableFuture<Optional<IndexedDirectory>> findDirectory(
+      long directoryId, long timestamp) {
+    NamespacePath lastPath =
+        Objects.requireNonNullElse(lastPaths.getIfPresent(directoryId), NamespacePath.ROOT);
+    PathResolver paths = namespace.getPaths();
+    return paths
+        .locate(lastPath, timestamp)
+        .thenCompose(
+            location ->
+                location instanceof Location.Directory found
+                        && found.directory().getId() == directoryId
+                    ? completedFuture(Optional.of(found.directory()))
+                    : paths.findDirectory(directoryId, timestamp))
+        .thenApply(
+            found -> {
+              found.ifPresentOrElse(
+                  directory -> lastPaths.put(directoryId, directory.path()),
+                  () -> lastPaths.invalidate(directoryId));
+              return found;
+            });
   }
 
   CompletableFuture<Optional<DirectoryView>> readSlots(
@@ -108,6 +136,14 @@ record ReconcilerContext(
       long directoryId,
       boolean tombstones,
       Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    return scanSlots(directoryId, tombstones, SLOT_PAGE_SIZE, visitor);
+  }
+
+  CompletableFuture<Boolean> scanSlots(
+      long directoryId,
+      boolean tombstones,
+      int pageSize,
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
     var startAfter = new AtomicReference<>("");
     var accepted = new AtomicBoolean();
     return Futures.repeatWhile(
@@ -122,7 +158,7 @@ record ReconcilerContext(
                                     directoryId,
                                     tombstones,
                                     requireNonNull(startAfter.get()),
-                                    SLOT_PAGE_SIZE,
+                                    pageSize,
                                     timestamp))
                     .thenComposeAsync(
                         page -> {

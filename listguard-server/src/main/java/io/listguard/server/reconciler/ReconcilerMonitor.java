@@ -83,7 +83,7 @@ final class ReconcilerMonitor {
           "listguard.reconciler.backlog",
           Tags.of("queue", ValueType.formatConstant(queue)),
           this,
-          monitor -> (double) monitor.countRows(queue));
+          monitor -> (double) monitor.countItems(queue));
     }
     metrics.gauge(
         "listguard.reconciler.backlog.age.seconds",
@@ -96,7 +96,11 @@ final class ReconcilerMonitor {
   }
 
   void countEvent(Event event) {
-    requireNonNull(eventCounters.get(event)).increment();
+    countEvents(event, 1);
+  }
+
+  void countEvents(Event event, int count) {
+    requireNonNull(eventCounters.get(event)).increment(count);
   }
 
   void reportLagViolation(String observation) {
@@ -121,9 +125,9 @@ final class ReconcilerMonitor {
     summaries.put(lane, summary);
   }
 
-  private synchronized long countRows(WorkQueue queue) {
+  private synchronized long countItems(WorkQueue queue) {
     return Maps.filterKeys(summaries, lane -> lane.queue() == queue).values().stream()
-        .mapToLong(summary -> summary.rowCount)
+        .mapToLong(summary -> summary.itemCount)
         .sum();
   }
 
@@ -131,7 +135,7 @@ final class ReconcilerMonitor {
     var backlog = new BacklogBuilder();
     summaries.forEach(
         (lane, summary) -> {
-          backlog.addPending(lane.queue(), summary.rowCount - summary.problemCount);
+          backlog.addPending(lane.queue(), summary.itemCount - summary.problemCount);
           backlog.addProblems(summary.problemCount, summary.sampleProblem);
         });
     long overdueNanos =

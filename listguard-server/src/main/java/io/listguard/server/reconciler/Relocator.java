@@ -3,8 +3,13 @@ package io.listguard.server.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.reconciler.proto.SlotTask;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Starts the copy of each file to its natural key.
@@ -29,30 +37,70 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
   /** Allows for the clocks of the nodes that dated {@code _SUCCESS} and its siblings. */
   private static final long MODIFICATION_TIME_MARGIN_MILLIS = 5000;
 
+  /** The check is repeated at every scan, and usually ends at its first file. */
+  private static final int OUTPUT_CHECK_PAGE_SIZE = 256;
+
   static boolean isDisplaced(Entry entry, String naturalKey) {
     return entry.hasFile() && !entry.getFile().getObjectKey().equals(naturalKey);
   }
 
   CompletableFuture<Void> relocateFiles(
       DirectoryView view, List<PendingSlot> files, ChangeBatch changes) {
-    if (files.isEmpty()) {
-      return completedFuture(null);
-    }
-    return context
-        .rows()
-        .isHeld(view.prefix())
-        .thenCompose(
-            held -> held ? completedFuture(null) : new Relocation(view, files, changes).run());
+    return new Relocation(
+            view, files, changes, (transaction, file) -> file.row().delete(transaction))
+        .run()
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Starts the copies that nothing blocks among the slots of {@code view}, without reading their
+   * tasks, and returns the names. A claim supersedes any task of the same slot version. The caller
+   * queues tasks for the other files.
+   */
+  CompletableFuture<Set<String>> relocateUnblockedFiles(DirectoryView view) {
+    Transaction locator = context.index().beginBackgroundTransaction();
+    List<PendingSlot> files = new ArrayList<>();
+    view.slots()
+        .forEach(
+            (name, slot) -> {
+              if (isDisplaced(slot.getEntry(), view.prefix() + name)
+                  && !WorkRecorder.isTemporaryName(name)) {
+                var row =
+                    new StoredRow(
+                        Schema.locateSlotTask(locator, view.getSlotKey(name)), ByteString.EMPTY);
+                files.add(new PendingSlot(row, name, SlotTask.getDefaultInstance()));
+              }
+            });
+    BiConsumer<Transaction, PendingSlot> deleteTask =
+        (transaction, file) -> {
+          SlotKey key = view.getSlotKey(file.name());
+          Schema.locateSlotTask(transaction, key).delete(transaction);
+          WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, view.getSlot(file.name()));
+        };
+    var discardedChanges = new ChangeBatch(context.index());
+    return new Relocation(view, files, discardedChanges, deleteTask)
+        .run()
+        .thenApply(
+            started ->
+                started.stream()
+                    .map(attempt -> attempt.claim().getWrite().getName())
+                    .collect(Collectors.toSet()));
   }
 
   /** Narrows the files of one directory down to those that can be copied now. */
   private final class Relocation {
     private final DirectoryView view;
     private final ChangeBatch changes;
+    private final BiConsumer<Transaction, PendingSlot> deleteTask;
     private final Map<String, PendingSlot> candidates = new LinkedHashMap<>();
     private final List<ClaimAttempt> attempts = new ArrayList<>();
 
-    Relocation(DirectoryView view, List<PendingSlot> files, ChangeBatch changes) {
+    Relocation(
+        DirectoryView view,
+        List<PendingSlot> files,
+        ChangeBatch changes,
+        BiConsumer<Transaction, PendingSlot> deleteTask) {
+      this.deleteTask = deleteTask;
       this.view = view;
       this.changes = changes;
       // In partition order, so that a batch of claims involves few partitions.
@@ -61,13 +109,23 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
           .forEach(file -> candidates.put(view.prefix() + file.name(), file));
     }
 
-    CompletableFuture<Void> run() {
+    /** Returns the attempts that were started. */
+    CompletableFuture<List<ClaimAttempt>> run() {
+      if (candidates.isEmpty()) {
+        return completedFuture(List.of());
+      }
+      return context
+          .rows()
+          .isHeld(view.prefix())
+          .thenCompose(held -> held ? completedFuture(List.of()) : claimFreeKeys());
+    }
+
+    private CompletableFuture<List<ClaimAttempt>> claimFreeKeys() {
       List.copyOf(candidates.keySet()).stream()
           .filter(key -> !StoreProbe.isWithinKeyLimit(key))
           .forEach(key -> reject(key, Problems.describeLongKey(key)));
       return deferEarlySuccessFile()
-          .thenCompose(
-              unused -> context.rows().findRows(candidates.keySet(), context.schema()::locateOwned))
+          .thenCompose(unused -> context.rows().findOwned(candidates.keySet()))
           .thenAccept(owned -> owned.keySet().forEach(this::defer))
           .thenCompose(unused -> context.probe().observeKeys(view.prefix(), candidates.keySet()))
           .thenCompose(
@@ -77,7 +135,8 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
                     .keySet()
                     .forEach(key -> reject(key, Problems.describeForeignObject(key)));
                 candidates.forEach(this::addAttempt);
-                return sender.startAttempts(attempts, view::requireUnmoved);
+                return sender.startAttempts(
+                    Lists.transform(attempts, List::of), view::requireUnmoved);
               });
     }
 
@@ -144,7 +203,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
               key,
               transaction -> {
                 view.requireUnchanged(transaction, file.name());
-                file.row().delete(transaction);
+                deleteTask.accept(transaction, file);
               }));
     }
   }
@@ -155,6 +214,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
     return context.scanSlots(
         directoryId,
         /* tombstones= */ false,
+        OUTPUT_CHECK_PAGE_SIZE,
         page -> {
           Queue<NamedSlot> subdirectories = new ArrayDeque<>();
           for (NamedSlot named : page) {

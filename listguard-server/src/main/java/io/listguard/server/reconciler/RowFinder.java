@@ -14,16 +14,13 @@ import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.proto.RowQuery;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,16 +37,17 @@ import java.util.stream.Stream;
  */
 record RowFinder(Scheduler scheduler, Index index, Schema schema) {
   private static final int PAGE_SIZE = 4096;
-  private static final int MIN_PARTITION_PAGE_SIZE = 256;
+
+  /** Fewer keys than this are read one by one, because their range may span many delete markers. */
+  private static final int MIN_RANGE_CHECK_KEY_COUNT = 32;
+
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-  private static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
 
   static RowQuery createRangeQuery(KeyBuilder prefix, int limit) {
     return createRangeQuery(prefix.build(), prefix.buildPrefixEnd(), limit);
   }
 
-  private static RowQuery createRangeQuery(ByteString startKey, ByteString endKey, int limit) {
+  static RowQuery createRangeQuery(ByteString startKey, ByteString endKey, int limit) {
     return RowQuery.newBuilder().setStartKey(startKey).setEndKey(endKey).setLimit(limit).build();
   }
 
@@ -94,6 +92,24 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
     return Futures.mapAll(
             queries.entrySet(), group -> findFirstRows(group.getKey(), group.getValue()))
         .thenApply(RowFinder::mergeMaps);
+  }
+
+  /**
+   * Returns the ownership rows of the sibling {@code keys}, with one query if their range has none.
+   */
+  CompletableFuture<Map<String, StoredRow>> findOwned(Collection<String> keys) {
+    if (keys.size() < MIN_RANGE_CHECK_KEY_COUNT) {
+      return findRows(keys, schema::locateOwned);
+    }
+    RowAddress first = schema.locateOwned(Collections.min(keys, Rows::compareText));
+    ByteString lastKey = Schema.getOwnedKey(Collections.max(keys, Rows::compareText));
+    return runQueries(
+            first.partition(), List.of(createRangeQuery(first.key(), getSuccessor(lastKey), 1)))
+        .thenCompose(
+            results ->
+                results.get(0).isEmpty()
+                    ? completedFuture(Map.of())
+                    : findRows(keys, schema::locateOwned));
   }
 
   /** Finds the ownership row of each item's object: in its likely partition, or else in any. */
@@ -170,11 +186,10 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
                         findUnder(Table.OWNED_OBJECT, partition, prefixes).thenAccept(collect)))
         .thenCompose(
             unused ->
-                findRows(
+                findOwned(
                     keys.stream()
                         .flatMap(key -> Stream.of(key, key + DirectoryMarkers.LEGACY_SUFFIX))
-                        .toList(),
-                    schema::locateOwned))
+                        .toList()))
         .thenAccept(collect)
         .thenApply(
             unused ->
@@ -215,30 +230,6 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
       ByteString startKey,
       ByteString endKey,
       Function<List<StoredRow>, CompletableFuture<Boolean>> visitor) {
-    int limit = Math.max(MIN_PARTITION_PAGE_SIZE, PAGE_SIZE / partitions.size());
-    Queue<ByteString> nextKey = new ArrayDeque<>(List.of(startKey));
-    return Futures.repeatWhile(
-        () -> {
-          List<RowQuery> query = List.of(createRangeQuery(nextKey.remove(), endKey, limit));
-          return Futures.mapAll(partitions, partition -> runQueries(partition, query))
-              .thenCompose(
-                  results -> {
-                    ByteString pageEnd =
-                        results.stream()
-                            .map(result -> result.get(0))
-                            .filter(rows -> rows.size() == limit)
-                            .map(rows -> getSuccessor(rows.get(limit - 1).address().key()))
-                            .min(KEY_ORDER)
-                            .orElse(endKey);
-                    nextKey.add(pageEnd);
-                    List<StoredRow> page =
-                        results.stream()
-                            .flatMap(result -> result.get(0).stream())
-                            .filter(row -> KEY_ORDER.compare(row.address().key(), pageEnd) < 0)
-                            .sorted(Comparator.comparing(row -> row.address().key(), KEY_ORDER))
-                            .toList();
-                    return visitor.apply(page).thenApply(more -> more && !pageEnd.equals(endKey));
-                  });
-        });
+    return new RowScan(this, partitions, startKey, endKey).run(visitor);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.transaction.Layout;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
@@ -83,12 +84,17 @@ record Schema(int partitionCount) {
    * of all shards together.
    */
   static RowAddress locateSlotTask(Transaction transaction, SlotKey slot) {
-    int driver = transaction.getLayout(slot.directoryId()).getShardPartition(0);
+
     return new RowAddress(
         slot.name().equals(MARKER_NAME)
             ? DirectoryIds.getLinkPartition(slot.directoryId())
             : transaction.getPartition(slot),
-        Table.SLOT_TASK.newKey().add(driver).add(slot.directoryId()).add(slot.name()).build());
+        newSlotTaskKey(transaction.getLayout(slot.directoryId())).add(slot.name()).build());
+  }
+
+  /** Starts the keys of one directory's tasks. */
+  static KeyBuilder newSlotTaskKey(Layout layout) {
+    return Table.SLOT_TASK.newKey().add(layout.getShardPartition(0)).add(layout.directoryId());
   }
 
   static SlotKey getSlotKey(StoredRow slotTask) {

@@ -1,9 +1,11 @@
 package io.listguard.server.reconciler;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStore;
@@ -13,7 +15,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Deletes staging objects. Their keys are never reused, so no claim and no deadline is needed.
@@ -24,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
  */
 record StagingCollector(
     ReconcilerContext context, LeaseService leases, ObjectWriter writer, StagingKeys stagingKeys) {
+  private record Release(StoredRow row, Map<String, String> etags) {}
+
   CompletableFuture<Void> revokeLeases(List<StoredRow> expiredLeases) {
     var changes = new ChangeBatch(context.index());
     expiredLeases.forEach(
@@ -32,45 +39,71 @@ record StagingCollector(
   }
 
   CompletableFuture<Void> deleteReleased(List<StoredRow> rows) {
+    List<Release> releases =
+        rows.stream().map(row -> new Release(row, WorkRecorder.parseReleasedEtags(row))).toList();
     return Futures.runAll(
-        Lists.partition(rows, ObjectStore.MAX_KEYS_PER_REQUEST),
+        ChangeBatch.partitionByWeight(
+            releases, release -> release.etags().size(), ObjectStore.MAX_KEYS_PER_REQUEST),
         batch -> context.scanLimiter().run(() -> deleteBatch(batch)));
   }
 
-  private CompletableFuture<Void> deleteBatch(List<StoredRow> rows) {
+  private CompletableFuture<Void> deleteBatch(List<Release> releases) {
+    // An ownership row is in the partition of the release, unless the file was renamed or split
+    // off.
+    Map<String, Integer> likelyPartitions = new LinkedHashMap<>();
+    for (Release release : releases) {
+      release
+          .etags()
+          .keySet()
+          .forEach(key -> likelyPartitions.put(key, release.row().address().partition()));
+    }
+    List<String> keys = List.copyOf(likelyPartitions.keySet());
     return writer
-        .deleteObjects(rows.stream().map(Schema::getObjectKey).toList(), null)
-        .thenCompose(
-            failures -> {
-              List<StoredRow> deleted =
-                  rows.stream()
-                      .filter(row -> !failures.containsKey(Schema.getObjectKey(row)))
-                      .toList();
-              // The row is in the partition of the release, unless the file was renamed or split
-              // off.
-              return context
-                  .rows()
-                  .findOwnershipRows(
-                      deleted, Schema::getObjectKey, row -> row.address().partition())
-                  .thenCompose(
-                      owners -> {
-                        var changes = new ChangeBatch(context.index());
-                        for (StoredRow row : deleted) {
-                          StoredRow owner = owners.getOrDefault(row, row);
-                          changes.add(
-                              owner.address().partition(),
-                              transaction -> {
-                                row.address().delete(transaction);
-                                owner.address().delete(transaction);
-                              },
-                              () ->
-                                  context
-                                      .monitor()
-                                      .countEvent(ReconcilerMonitor.Event.DELETED_STAGING_OBJECT));
-                        }
-                        return changes.commit();
-                      });
-            });
+        .deleteObjects(keys, null)
+        .thenComposeAsync(
+            failures ->
+                context
+                    .rows()
+                    .findOwnershipRows(
+                        keys, Function.identity(), key -> requireNonNull(likelyPartitions.get(key)))
+                    .thenCompose(
+                        owners -> {
+                          var changes = new ChangeBatch(context.index());
+                          releases.forEach(
+                              release -> endRelease(release, failures.keySet(), owners, changes));
+                          return changes.commit();
+                        }),
+            context.scheduler());
+  }
+
+  /** The objects in {@code failedKeys} stay released. */
+  private void endRelease(
+      Release release, Set<String> failedKeys, Map<String, StoredRow> owners, ChangeBatch changes) {
+    Set<String> deletedKeys = Sets.difference(release.etags().keySet(), failedKeys).immutableCopy();
+    if (deletedKeys.isEmpty()) {
+      return;
+    }
+    changes.add(
+        release.row().address().partition(),
+        deletedKeys.size(),
+        transaction -> {
+          release.row().delete(transaction);
+          deletedKeys.stream()
+              .flatMap(key -> Stream.ofNullable(owners.get(key)))
+              .forEach(owner -> owner.address().delete(transaction));
+          if (deletedKeys.size() < release.etags().size()) {
+            context
+                .recorder()
+                .releaseObjects(
+                    transaction,
+                    release.row().address().partition(),
+                    Maps.filterKeys(release.etags(), failedKeys::contains));
+          }
+        },
+        () ->
+            context
+                .monitor()
+                .countEvents(ReconcilerMonitor.Event.DELETED_STAGING_OBJECT, deletedKeys.size()));
   }
 
   /** Deletes the objects and aborts the multipart uploads whose commit never arrived. */

@@ -7,7 +7,7 @@ import com.google.protobuf.Parser;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Transaction;
 
-/** A row as it was read. Its writes are conditional on the row being unchanged. */
+/** A row and its value. It is deleted or replaced only on condition that it has that value. */
 record StoredRow(RowAddress address, ByteString value) {
   <T> T parse(Parser<T> parser) {
     return Rows.parse(parser, value);
@@ -15,6 +15,11 @@ record StoredRow(RowAddress address, ByteString value) {
 
   void requireUnchanged(Transaction transaction) {
     transaction.requireRow(address.partition(), address.key(), value);
+  }
+
+  /** Writes this value, with no condition. */
+  void put(Transaction transaction) {
+    transaction.putRow(address.partition(), address.key(), value);
   }
 
   void delete(Transaction transaction) {

@@ -2,131 +2,185 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
-import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Layout;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
-import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Visits renamed and deleted subtrees one directory at a time. A directory's task queues a task for
  * each subdirectory before it ends, so any node can continue the walk. It waits until no hold
  * covers the backing prefix, because the directory has all its entries only then.
+ *
+ * @param walkLimiter bounds the walks of renamed directories, which wait for the store
  */
-record SubtreeWalker(ReconcilerContext context) {
-  private interface SlotChange {
-    void apply(Transaction transaction, SlotKey key, Slot slot);
-  }
-
-  /** Queues the relocation of every entry. */
+record SubtreeWalker(
+    ReconcilerContext context, Relocator relocator, ConcurrencyLimiter walkLimiter) {
+  /** Starts or queues the relocation of every entry. */
   CompletableFuture<Void> walkMoved(List<StoredRow> rows) {
     return runTasks(
         rows,
+        walkLimiter,
         (row, task) ->
             context
                 .readDirectory(Schema.getId(row), List.of())
                 .thenCompose(
                     view ->
                         view.isPresent()
-                            ? queueRelocations(row, view.get())
+                            ? walkDirectory(row, view.get())
                             : context.finishTask(row, transaction -> {})));
   }
 
   /** Releases every object and removes every row of the directories. */
   CompletableFuture<Void> purgeDeleted(List<StoredRow> rows) {
-    return runTasks(rows, this::purgeDirectory);
+    return runTasks(rows, context.scanLimiter(), this::purgeDirectory);
   }
 
   private CompletableFuture<Void> runTasks(
-      List<StoredRow> rows, BiFunction<StoredRow, DirectoryTask, CompletableFuture<Void>> action) {
+      List<StoredRow> rows,
+      ConcurrencyLimiter limiter,
+      BiFunction<StoredRow, DirectoryTask, CompletableFuture<Void>> action) {
     return Futures.runAll(
         rows,
         row ->
-            context
-                .scanLimiter()
-                .run(
-                    () -> {
-                      DirectoryTask task = row.parse(DirectoryTask.parser());
-                      return context
-                          .rows()
-                          .isHeld(task.getBackingPrefix())
-                          .thenCompose(
-                              held -> held ? completedFuture(null) : action.apply(row, task));
-                    }));
+            limiter.run(
+                () -> {
+                  DirectoryTask task = row.parse(DirectoryTask.parser());
+                  return context
+                      .rows()
+                      .isHeld(task.getBackingPrefix())
+                      .thenCompose(held -> held ? completedFuture(null) : action.apply(row, task));
+                }));
   }
 
-  private CompletableFuture<Void> queueRelocations(StoredRow row, DirectoryView view) {
-    WorkRecorder recorder = context.recorder();
-    SlotChange queueTask =
-        (transaction, key, slot) -> {
-          Duration delay =
-              WorkRecorder.isTemporaryName(key.name())
-                  ? context.config().temporaryCopyDelay()
-                  : Duration.ZERO;
-          if (slot.getEntry().hasDirectory()) {
-            recorder.addDirectoryTask(
-                transaction,
-                Table.MOVED_DIRECTORY,
-                slot.getEntry().getDirectory(),
-                view.prefix() + key.name() + "/",
-                delay);
-          } else {
-            recorder.addSlotTask(transaction, key, delay);
-            deleteTaskFromBeforeSplit(transaction, key, slot);
-          }
-        };
-    return changeSlots(Schema.getId(row), /* tombstones= */ false, queueTask)
+  private CompletableFuture<Void> walkDirectory(StoredRow row, DirectoryView view) {
+    return visitSlots(Schema.getId(row), /* tombstones= */ false, page -> relocatePage(view, page))
         .thenCompose(
             unused ->
                 context.finishTask(
                     row,
                     transaction ->
-                        recorder.addSlotTask(
-                            transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO)));
+                        context
+                            .recorder()
+                            .addSlotTask(
+                                transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO)));
   }
 
-  /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
-  private static void deleteTaskFromBeforeSplit(Transaction transaction, SlotKey key, Slot slot) {
-    Layout layout = transaction.getLayout(key.directoryId());
-    RowAddress task = Schema.locateSlotTask(transaction, key);
-    int oldPartition = layout.rewindTo(slot.getVersion()).getPartition(key.name());
-    if (oldPartition != task.partition()) {
-      transaction.deleteRow(oldPartition, task.key());
+  private CompletableFuture<Boolean> relocatePage(DirectoryView view, List<NamedSlot> page) {
+    // After another move, every claim would fail its path check.
+    boolean unmoved =
+        view.directory().pathIds().stream()
+            .allMatch(id -> context.index().isUnmoved(id, view.timestamp()));
+    return relocator
+        .relocateUnblockedFiles(view.withSlots(unmoved ? page : List.of()))
+        .thenComposeAsync(
+            claimedNames ->
+                changeSlots(
+                    view.directory().getId(),
+                    page.stream().filter(named -> !claimedNames.contains(named.getName())).toList(),
+                    (transaction, slots) ->
+                        slots.forEach(named -> queueTask(transaction, view, named))),
+            context.scheduler());
+  }
+
+  private void queueTask(Transaction transaction, DirectoryView view, NamedSlot named) {
+    SlotKey key = view.getSlotKey(named.getName());
+    Entry entry = named.getSlot().getEntry();
+    Duration delay =
+        WorkRecorder.isTemporaryName(key.name())
+            ? context.config().temporaryCopyDelay()
+            : Duration.ZERO;
+    if (entry.hasDirectory()) {
+      context
+          .recorder()
+          .addDirectoryTask(
+              transaction,
+              Table.MOVED_DIRECTORY,
+              entry.getDirectory(),
+              view.prefix() + key.name() + "/",
+              delay);
+    } else {
+      context.recorder().addSlotTask(transaction, key, delay);
+      WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, named.getSlot());
     }
+  }
+
+  private void purgeSlots(
+      Transaction transaction, long directoryId, String prefix, List<NamedSlot> slots) {
+    Map<SlotKey, FileEntry> files = new LinkedHashMap<>();
+    for (NamedSlot named : slots) {
+      var key = new SlotKey(directoryId, named.getName());
+      Entry entry = named.getSlot().getEntry();
+      transaction.requireVersion(key, named.getSlot().getVersion());
+      transaction.clearSlot(key);
+      if (entry.hasDirectory()) {
+        PathResolver.deleteLink(transaction, entry.getDirectory().getDirectoryId());
+        context
+            .recorder()
+            .addDirectoryTask(
+                transaction,
+                Table.DELETED_DIRECTORY,
+                entry.getDirectory(),
+                prefix + key.name() + "/",
+                Duration.ZERO);
+      } else if (entry.hasFile()) {
+        files.put(key, entry.getFile());
+      }
+    }
+    context.recorder().releaseFiles(transaction, files);
+  }
+
+  /** Under a temporary name, the tasks would otherwise be pending for the whole copy delay. */
+  private CompletableFuture<Void> deleteSlotTasks(long directoryId) {
+    Layout layout = getLayout(directoryId);
+    Set<Integer> partitions = new TreeSet<>(layout.getPartitions());
+    partitions.add(DirectoryIds.getLinkPartition(directoryId));
+    return context
+        .rows()
+        .scanRows(
+            List.copyOf(partitions),
+            Schema.newSlotTaskKey(layout),
+            page -> {
+              var changes = new ChangeBatch(context.index());
+              page.forEach(task -> changes.add(task, task.address()::delete));
+              return changes.commit().thenApply(unused -> true);
+            });
   }
 
   private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {
     long directoryId = Schema.getId(row);
     WorkRecorder recorder = context.recorder();
-    SlotChange purgeSlot =
-        (transaction, key, slot) -> {
-          transaction.requireVersion(key, slot.getVersion());
-          transaction.clearSlot(key);
-          if (slot.getEntry().hasDirectory()) {
-            DirectoryEntry child = slot.getEntry().getDirectory();
-            PathResolver.deleteLink(transaction, child.getDirectoryId());
-            recorder.addDirectoryTask(
-                transaction,
-                Table.DELETED_DIRECTORY,
-                child,
-                task.getPrefix() + key.name() + "/",
-                Duration.ZERO);
-          } else if (slot.hasEntry()) {
-            recorder.releaseFile(transaction, key, slot.getEntry().getFile());
-          }
-        };
-    return changeSlots(directoryId, /* tombstones= */ false, purgeSlot)
-        .thenCompose(unused -> changeSlots(directoryId, /* tombstones= */ true, purgeSlot))
+    Function<List<NamedSlot>, CompletableFuture<Boolean>> purgePage =
+        page ->
+            changeSlots(
+                directoryId,
+                page,
+                (transaction, slots) ->
+                    purgeSlots(transaction, directoryId, task.getPrefix(), slots));
+    return visitSlots(directoryId, /* tombstones= */ false, purgePage)
+        .thenCompose(unused -> visitSlots(directoryId, /* tombstones= */ true, purgePage))
+        .thenCompose(unused -> deleteSlotTasks(directoryId))
         .thenCompose(unused -> context.rows().readMarkers(directoryId))
         .thenCompose(
             markers ->
@@ -135,28 +189,42 @@ record SubtreeWalker(ReconcilerContext context) {
                     transaction -> {
                       markers.forEach(
                           marker -> MarkerKeeper.releaseMarker(transaction, recorder, marker));
+                      Schema.locateById(Table.MOVED_DIRECTORY, directoryId).delete(transaction);
                       transaction.dropDirectory(directoryId);
                     }));
   }
 
-  /** Fails with a {@link ConflictException} unless {@code change} was committed for every slot. */
-  private CompletableFuture<Void> changeSlots(
-      long directoryId, boolean tombstones, SlotChange change) {
-    return context
-        .scanSlots(
-            directoryId,
-            tombstones,
-            page -> {
-              var changes = new ChangeBatch(context.index());
-              Layout layout = context.index().beginBackgroundTransaction().getLayout(directoryId);
-              for (NamedSlot named : page) {
-                var key = new SlotKey(directoryId, named.getName());
+  private Layout getLayout(long directoryId) {
+    return context.index().beginBackgroundTransaction().getLayout(directoryId);
+  }
+
+  /** Applies {@code change} to the slots of each partition, and returns whether all committed. */
+  private CompletableFuture<Boolean> changeSlots(
+      long directoryId, List<NamedSlot> page, BiConsumer<Transaction, List<NamedSlot>> change) {
+    Layout layout = getLayout(directoryId);
+    var changes = new ChangeBatch(context.index());
+    Multimaps.asMap(Multimaps.index(page, named -> layout.getPartition(named.getName())))
+        .forEach(
+            (partition, slots) -> {
+              for (List<NamedSlot> chunk :
+                  Lists.partition(slots, ChangeBatch.MAX_ITEMS_PER_TRANSACTION)) {
                 changes.add(
-                    layout.getPartition(key.name()),
-                    transaction -> change.apply(transaction, key, named.getSlot()));
+                    partition,
+                    chunk.size(),
+                    transaction -> change.accept(transaction, chunk),
+                    () -> {});
               }
-              return changes.commitAndCheck();
-            })
+            });
+    return changes.commitAndCheck();
+  }
+
+  /** Fails with a {@link ConflictException} unless {@code visitor} returns true for every page. */
+  private CompletableFuture<Void> visitSlots(
+      long directoryId,
+      boolean tombstones,
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    return context
+        .scanSlots(directoryId, tombstones, visitor)
         .thenAccept(
             complete -> {
               if (!complete) {

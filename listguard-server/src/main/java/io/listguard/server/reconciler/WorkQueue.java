@@ -6,6 +6,8 @@ import io.listguard.server.reconciler.proto.Lease;
 import io.listguard.server.reconciler.proto.ReleasedObject;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.Table;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The tables whose rows are pending work, in the order in which work usually passes them. */
 enum WorkQueue {
@@ -22,9 +24,14 @@ enum WorkQueue {
    * What rows of all queues have in common.
    *
    * @param dueTimestamp 0 for work that waits for the store's clock
-   * @param problem empty unless the work needs an operator
+   * @param itemCount the number of tasks, claims or objects in the row
+   * @param problems one for each item that needs an operator
    */
-  record State(long dueTimestamp, String problem) {}
+  record State(long dueTimestamp, int itemCount, List<String> problems) {
+    State(long dueTimestamp) {
+      this(dueTimestamp, 1, List.of());
+    }
+  }
 
   private final Table table;
 
@@ -38,17 +45,32 @@ enum WorkQueue {
 
   State parseState(StoredRow row) {
     return switch (this) {
-      case HOLDS, IMPORTS -> new State(0, "");
+      case HOLDS, IMPORTS -> new State(0);
       case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
-          new State(row.parse(DirectoryTask.parser()).getDueTimestamp(), "");
+          new State(row.parse(DirectoryTask.parser()).getDueTimestamp());
       case NAMES -> {
         SlotTask task = row.parse(SlotTask.parser());
-        yield new State(task.getDueTimestamp(), task.getProblem());
+        yield new State(task.getDueTimestamp(), 1, removeEmpty(Stream.of(task.getProblem())));
       }
-      case CLAIMS -> new State(0, row.parse(Claim.parser()).getProblem());
-      case RELEASED_OBJECTS -> new State(row.parse(ReleasedObject.parser()).getDueTimestamp(), "");
-      case UPLOAD_LEASES -> new State(row.parse(Lease.parser()).getExpiryTimestamp(), "");
+      case CLAIMS -> {
+        Claim first = row.parse(Claim.parser());
+        Stream<Claim> claims =
+            Stream.concat(Stream.of(first), first.getSiblingsMap().values().stream());
+        yield new State(
+            first.getDueTimestamp(),
+            1 + first.getSiblingsCount(),
+            removeEmpty(claims.map(Claim::getProblem)));
+      }
+      case RELEASED_OBJECTS -> {
+        ReleasedObject first = row.parse(ReleasedObject.parser());
+        yield new State(first.getDueTimestamp(), 1 + first.getSiblingEtagsCount(), List.of());
+      }
+      case UPLOAD_LEASES -> new State(row.parse(Lease.parser()).getExpiryTimestamp());
     };
+  }
+
+  private static List<String> removeEmpty(Stream<String> problems) {
+    return problems.filter(problem -> !problem.isEmpty()).toList();
   }
 
   /** Returns whether keys start with the driving partition, while the rows are in any partition. */

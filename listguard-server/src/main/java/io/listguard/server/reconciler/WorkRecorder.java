@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler;
 
+import com.google.common.collect.Iterables;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
@@ -12,11 +13,15 @@ import io.listguard.server.reconciler.proto.ReleasedObject;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Layout;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Adds the reconciler's work to the transaction that causes it, without reading anything. */
 record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerConfig config) {
@@ -26,7 +31,11 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   void recordChange(Transaction transaction, NamespaceChange change) {
     if (change instanceof NamespaceChange.Created created) {
       Entry entry = created.entry();
-      Duration delay = getCopyDelay(created.position());
+      // A directory such as _temporary outlives its jobs, so its own marker does not wait for them.
+      Duration delay =
+          entry.hasDirectory() && !isInTemporaryDirectory(created.position())
+              ? config.copyDelay()
+              : getCopyDelay(created.position());
       addSlotTask(transaction, created.position().toSlotKey(), delay);
       if (entry.hasDirectory()) {
         var markers = new SlotKey(entry.getDirectory().getDirectoryId(), Schema.MARKER_NAME);
@@ -47,7 +56,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Entry entry = removed.entry();
     SlotKey slot = removed.position().toSlotKey();
     if (entry.hasFile()) {
-      releaseFile(transaction, slot, entry.getFile());
+      releaseFiles(transaction, Map.of(slot, entry.getFile()));
     } else {
       holdBackingPrefix(transaction, entry.getDirectory());
       addDirectoryTask(
@@ -58,14 +67,14 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
           Duration.ZERO);
     }
     if (!removed.replaced()) {
-      addSlotTask(transaction, slot, getPruneDelay(entry));
+      addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
     }
   }
 
   private void recordMove(Transaction transaction, NamespaceChange.Moved moved) {
     Entry entry = moved.entry();
     Duration copyDelay = getCopyDelay(moved.destination());
-    addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(entry));
+    addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(moved.source(), entry));
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
       holdBackingPrefix(transaction, entry.getDirectory());
@@ -79,11 +88,13 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   }
 
   private Duration getCopyDelay(Position position) {
-    boolean temporary = isTemporaryName(position.name());
-    for (String name : position.parent().path().getNames()) {
-      temporary |= isTemporaryName(name);
-    }
-    return temporary ? config.temporaryCopyDelay() : config.copyDelay();
+    return isTemporaryName(position.name()) || isInTemporaryDirectory(position)
+        ? config.temporaryCopyDelay()
+        : config.copyDelay();
+  }
+
+  private static boolean isInTemporaryDirectory(Position position) {
+    return Iterables.any(position.parent().path().getNames(), WorkRecorder::isTemporaryName);
   }
 
   static boolean isTemporaryName(String name) {
@@ -96,10 +107,12 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   }
 
   /** Returns when a first attempt to prune is likely to succeed. Safety does not depend on it. */
-  private Duration getPruneDelay(Entry removed) {
-    return removed.hasDirectory() || StagingKeys.isNaturalKey(removed.getFile().getObjectKey())
-        ? config.getDeleteTime()
-        : config.lagBound();
+  private Duration getPruneDelay(Position position, Entry removed) {
+    boolean hasNaturalKeys =
+        removed.hasDirectory()
+            ? !isInTemporaryDirectory(position)
+            : StagingKeys.isNaturalKey(removed.getFile().getObjectKey());
+    return hasNaturalKeys ? config.getDeleteTime() : config.lagBound();
   }
 
   SlotTask.Builder createSlotTask(Duration delay) {
@@ -108,6 +121,16 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
 
   void addSlotTask(Transaction transaction, SlotKey slot, Duration delay) {
     Schema.locateSlotTask(transaction, slot).put(transaction, createSlotTask(delay).build());
+  }
+
+  /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
+  static void deleteTaskFromBeforeSplit(Transaction transaction, SlotKey key, Slot slot) {
+    Layout layout = transaction.getLayout(key.directoryId());
+    if (slot.getVersion() < layout.epoch()
+        && transaction.getPartition(key) != layout.getShardPartition(0)) {
+      transaction.deleteRow(
+          layout.getShardPartition(0), Schema.locateSlotTask(transaction, key).key());
+    }
   }
 
   void addDirectoryTask(
@@ -136,27 +159,50 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     }
   }
 
-  void releaseFile(Transaction transaction, SlotKey slot, FileEntry file) {
-    if (!file.getObjectKey().isEmpty()) {
-      releaseObject(
-          transaction, transaction.getPartition(slot), file.getObjectKey(), getObjectEtag(file));
-    }
+  /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */
+  void releaseFiles(Transaction transaction, Map<SlotKey, FileEntry> files) {
+    record Group(int partition, String parentPrefix) {}
+    Map<Group, Map<String, String>> groups = new LinkedHashMap<>();
+    files.forEach(
+        (slot, file) -> {
+          String key = file.getObjectKey();
+          if (!key.isEmpty()) {
+            groups
+                .computeIfAbsent(
+                    new Group(transaction.getPartition(slot), Schema.getParentPrefix(key)),
+                    unused -> new LinkedHashMap<>())
+                .put(key, StagingKeys.isNaturalKey(key) ? getObjectEtag(file) : "");
+          }
+        });
+    groups.forEach((group, etags) -> releaseObjects(transaction, group.partition(), etags));
   }
 
-  void releaseObject(Transaction transaction, int partition, String objectKey, String etag) {
+  /** Writes one row for the sibling objects in {@code etags}, which maps keys to ETags. */
+  void releaseObjects(Transaction transaction, int partition, Map<String, String> etags) {
+    Map.Entry<String, String> first = etags.entrySet().iterator().next();
     var released =
-        ReleasedObject.newBuilder().setDueTimestamp(getDueTimestamp(config.deleteGrace()));
-    if (StagingKeys.isNaturalKey(objectKey)) {
-      released.setEtag(etag);
-    }
-    schema.locateRelease(partition, objectKey).put(transaction, released.build());
+        ReleasedObject.newBuilder()
+            .setDueTimestamp(getDueTimestamp(config.deleteGrace()))
+            .setEtag(first.getValue());
+    Iterables.skip(etags.entrySet(), 1)
+        .forEach(sibling -> released.putSiblingEtags(sibling.getKey(), sibling.getValue()));
+    schema.locateRelease(partition, first.getKey()).put(transaction, released.build());
+  }
+
+  /** Returns the {@code etags} that {@link #releaseObjects} wrote in {@code row}. */
+  static Map<String, String> parseReleasedEtags(StoredRow row) {
+    ReleasedObject released = row.parse(ReleasedObject.parser());
+    Map<String, String> etags = new LinkedHashMap<>();
+    etags.put(Schema.getObjectKey(row), released.getEtag());
+    etags.putAll(released.getSiblingEtagsMap());
+    return etags;
   }
 
   static String getObjectEtag(FileEntry file) {
     return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
   }
 
-  private long getDueTimestamp(Duration delay) {
+  long getDueTimestamp(Duration delay) {
     return index.getLatestTimestamp() + delay.toNanos();
   }
 

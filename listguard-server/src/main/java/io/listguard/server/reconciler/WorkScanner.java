@@ -6,28 +6,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.server.transaction.KeyBuilder;
-import io.listguard.server.transaction.Periodic;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
 
 /**
- * Scans work queues in key order, and passes each page's due rows to the queue's handler.
+ * Starts the scans of the work queues.
  *
- * <p>A queue has a lane per partition, which that partition's leader drives, one page at a time.
- * Leadership only divides the work: two nodes that drive one lane cause conflicts and nothing
- * worse.
+ * <p>A queue has a lane per partition, which that partition's leader drives. Leadership only
+ * divides the work: two nodes that drive one lane cause conflicts and nothing worse.
  */
 final class WorkScanner {
-  private static final int LARGE_LANE_ROW_COUNT = 1024;
 
   interface Handler {
     CompletableFuture<Void> handleRows(List<StoredRow> dueRows);
@@ -42,33 +36,60 @@ final class WorkScanner {
 
   private final ReconcilerContext context;
   private final IntPredicate isDriver;
-  private final Map<WorkQueue, Handler> handlers;
-  private final Set<Lane> runningLanes = ConcurrentHashMap.newKeySet();
+  private final Map<Lane, LaneScanner> scanners = new LinkedHashMap<>();
 
-  WorkScanner(ReconcilerContext context, IntPredicate isDriver, Map<WorkQueue, Handler> handlers) {
+  /** Creates the scanner of the lanes that the partitions in {@code drivers} drive. */
+  WorkScanner(
+      ReconcilerContext context,
+      List<Integer> drivers,
+      IntPredicate isDriver,
+      Map<WorkQueue, Handler> handlers) {
     this.context = context;
     this.isDriver = isDriver;
-    this.handlers = new EnumMap<>(handlers);
+    new EnumMap<>(handlers)
+        .forEach(
+            (queue, handler) -> {
+              for (int driver : drivers) {
+                var lane = new Lane(queue, driver);
+                scanners.put(lane, new LaneScanner(context, lane, isDriver, handler));
+              }
+            });
   }
 
-  /**
-   * Finds the idle lanes that have rows, with one request per partition, and starts their scans.
-   */
   CompletableFuture<Void> startScans() {
-    List<Integer> partitions = context.schema().getPartitions();
+    Map<Lane, LaneScanner> idle = new LinkedHashMap<>();
+    scanners.forEach(
+        (lane, scanner) -> {
+          if (!isDriver.test(lane.driver())) {
+            context.monitor().recordScan(lane, new LaneSummary());
+          } else if (!scanner.isRunning()) {
+            idle.put(lane, scanner);
+          }
+        });
+    return idle.isEmpty()
+        ? completedFuture(null)
+        : context.index().takeTimestamp().thenCompose(timestamp -> startScans(idle, timestamp));
+  }
+
+  /** One request per partition finds which lanes have rows in it. */
+  private CompletableFuture<Void> startScans(Map<Lane, LaneScanner> idle, long timestamp) {
     Map<Lane, Set<Integer>> occupiedPartitions = new LinkedHashMap<>();
-    for (WorkQueue queue : handlers.keySet()) {
-      for (int driver : partitions) {
-        var lane = new Lane(queue, driver);
-        if (!isDriver.test(driver)) {
-          context.monitor().recordScan(lane, new LaneSummary());
-        } else if (!runningLanes.contains(lane)) {
-          occupiedPartitions.put(lane, new ConcurrentSkipListSet<>());
-        }
-      }
-    }
-    return Futures.runAll(partitions, partition -> probePartition(partition, occupiedPartitions))
-        .whenComplete((unused, failure) -> occupiedPartitions.forEach(this::startScan));
+    idle.forEach(
+        (lane, scanner) -> {
+          if (scanner.needsFullScan()) {
+            occupiedPartitions.put(lane, new ConcurrentSkipListSet<>());
+          } else {
+            scanner.startPartialScan(timestamp);
+          }
+        });
+    return Futures.runAll(
+            context.schema().getPartitions(),
+            partition -> probePartition(partition, occupiedPartitions))
+        .whenComplete(
+            (unused, failure) ->
+                occupiedPartitions.forEach(
+                    (lane, partitions) ->
+                        requireNonNull(idle.get(lane)).startFullScan(List.copyOf(partitions))));
   }
 
   private CompletableFuture<Void> probePartition(
@@ -90,54 +111,5 @@ final class WorkScanner {
                 found
                     .keySet()
                     .forEach(lane -> requireNonNull(occupiedPartitions.get(lane)).add(partition)));
-  }
-
-  private void startScan(Lane lane, Set<Integer> partitions) {
-    var summary = new LaneSummary();
-    if (partitions.isEmpty()) {
-      context.monitor().recordScan(lane, summary);
-      return;
-    }
-    runningLanes.add(lane);
-    Periodic.ignoreResult(
-        context
-            .rows()
-            .scanRows(
-                List.copyOf(partitions),
-                lane.newKeyPrefix(),
-                page -> handlePage(lane, page, summary))
-            .thenRun(() -> context.monitor().recordScan(lane, summary))
-            .thenCompose(unused -> delayNextScan(summary))
-            .whenComplete((unused, failure) -> runningLanes.remove(lane)));
-  }
-
-  /** Spares a large lane the scans before its first due row. New rows may be due sooner. */
-  private CompletableFuture<Void> delayNextScan(LaneSummary summary) {
-    long idleNanos = summary.earliestDueTimestamp - context.index().getLatestTimestamp();
-    if (summary.rowCount < LARGE_LANE_ROW_COUNT || idleNanos <= 0) {
-      return completedFuture(null);
-    }
-    long maxNanos = context.config().lagBound().toNanos() / 2;
-    return context.scheduler().sleep(Duration.ofNanos(Math.min(idleNanos, maxNanos)));
-  }
-
-  /** A page that fails must not keep the scan from the pages after it. */
-  private CompletableFuture<Boolean> handlePage(
-      Lane lane, List<StoredRow> page, LaneSummary summary) {
-    long now = context.index().getLatestTimestamp();
-    List<StoredRow> dueRows = new ArrayList<>();
-    for (StoredRow row : page) {
-      WorkQueue.State state = lane.queue().parseState(row);
-      summary.addRow(state, now);
-      if (state.dueTimestamp() <= now) {
-        dueRows.add(row);
-      }
-    }
-    if (dueRows.isEmpty()) {
-      return completedFuture(true);
-    }
-    return Futures.call(() -> requireNonNull(handlers.get(lane.queue())).handleRows(dueRows))
-        .exceptionally(context.monitor()::reportFailure)
-        .thenApply(unused -> isDriver.test(lane.driver()));
   }
 }

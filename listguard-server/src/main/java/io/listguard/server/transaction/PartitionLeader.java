@@ -19,6 +19,7 @@ import io.listguard.server.transaction.proto.TransactionId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -163,14 +164,16 @@ final class PartitionLeader {
         result.addKeys(query.getStartKey()).addValues(value);
       }
     } else {
+      var remainingBytes =
+          new AtomicLong(query.hasValueByteLimit() ? query.getValueByteLimit() : Long.MAX_VALUE);
       leadership
           .getRows()
           .scan(
               query.getStartKey(),
               query.getEndKey(),
               row ->
-                  result.addKeys(row.key()).addValues(row.value()).getKeysCount()
-                      < query.getLimit());
+                  result.addKeys(row.key()).addValues(row.value()).getKeysCount() < query.getLimit()
+                      && remainingBytes.addAndGet(-row.value().size()) > 0);
     }
     return result.build();
   }

@@ -19,6 +19,7 @@ import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.server.transaction.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.Arrays;
@@ -150,6 +151,49 @@ class ReconcilerTest {
     fixture.renamePath("/_temporary-job", "/out");
     fixture.assertConvergesTo(Map.of("out/part", "rows"));
     assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(1);
+  }
+
+  @Test
+  void finishedJobsLeaveNoDelayedWork() {
+    for (String path :
+        List.of(
+            "/_temporary",
+            "/_temporary/committed",
+            "/_temporary/aborted",
+            "/_temporary/aborted/attempt")) {
+      fixture.createDirectory(path);
+    }
+    fixture.putFile("/_temporary/committed/part", "rows");
+    fixture.putFile("/_temporary/aborted/attempt/part", "rows");
+    fixture.renamePath("/_temporary/aborted/attempt", "/_temporary/aborted/task");
+    fixture.renamePath("/_temporary/committed", "/out");
+    fixture.deletePath("/_temporary/aborted");
+    fixture.world.runFor(LAG.multipliedBy(7));
+    assertThat(fixture.getBacklog("/").getConverged()).isTrue();
+    fixture.assertConvergesTo(Map.of("_temporary/", "", "out/part", "rows"));
+  }
+
+  @Test
+  void claimsOfOneRowEndIndependently() {
+    fixture.createDirectory("/job");
+    List.of("deleted", "kept", "overwritten", "renamed")
+        .forEach(name -> fixture.putFile("/job/" + name, name));
+    fixture.renamePath("/job", "/out");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    assertThat(fixture.cluster.countRows(Table.CLAIM)).isEqualTo(1);
+    assertThat(fixture.getBacklog("/out").getClaimCount()).isEqualTo(4);
+    assertThat(fixture.getBacklog("/out/kept").getClaimCount()).isEqualTo(1);
+    assertThat(fixture.explainPath("/out/kept").getNotesList())
+        .singleElement()
+        .asString()
+        .startsWith("Attempt 1 to write 'out/kept'");
+
+    fixture.deletePath("/out/deleted");
+    fixture.putFile("/out/overwritten", "new");
+    fixture.renamePath("/out/renamed", "/moved");
+    fixture.assertConvergesTo(
+        Map.of("out/kept", "kept", "out/overwritten", "new", "moved", "renamed"));
+    assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(6);
   }
 
   @Test

@@ -99,6 +99,7 @@ public final class PruningCommand extends ScenarioCommand {
       reference.toggleFiles(writers, REMAINING_FILE_COUNT);
       CheckedDirectory directory =
           createIndexed("/authoritative", deleteCount + REMAINING_FILE_COUNT);
+      context.putFigure("listing_before_deletes_ms", measureListing(directory));
       deleteAndPrune("authoritative", directory, deleteCount);
       context.putFigure(
           "store_requests_per_file_lifetime",
@@ -268,7 +269,10 @@ public final class PruningCommand extends ScenarioCommand {
       }
     }
 
-    /** Returns the median time of a listing whose distinct range makes it scan the index. */
+    /**
+     * Returns the median time to list the first 100 files, each time in a distinct range so that
+     * the index is scanned.
+     */
     private double measureListing(CheckedDirectory directory) {
       return ScenarioContext.measureMedianMillis(
           TIMED_LISTING_COUNT,
@@ -277,7 +281,10 @@ public final class PruningCommand extends ScenarioCommand {
                   .getClient()
                   .listPageAsync(
                       directory.model().getPath(),
-                      ListOptions.CHILDREN.withEtags().withStartAfter("a" + i).withPageSize(1000)));
+                      ListOptions.CHILDREN
+                          .withEtags()
+                          .withStartAfter("a" + i)
+                          .withPageSize(REMAINING_FILE_COUNT)));
     }
 
     private long countVerificationRequests() {

@@ -228,6 +228,11 @@ final class ScenarioContext implements Closeable {
   }
 
   void waitUntil(String description, Condition condition) throws IOException {
+    waitUntil(description, POLL_INTERVAL, condition);
+  }
+
+  private void waitUntil(String description, Duration pollInterval, Condition condition)
+      throws IOException {
     logProgress("waiting until " + description);
     long deadlineNanos = System.nanoTime() + waitTimeout.toNanos();
     while (!condition.isSatisfied()) {
@@ -237,12 +242,16 @@ final class ScenarioContext implements Closeable {
             Violation.Kind.NO_PROGRESS,
             "Timeout after " + Units.formatDuration(waitTimeout) + " waiting until " + description);
       }
-      sleepUninterruptibly(POLL_INTERVAL);
+      sleepUninterruptibly(pollInterval);
     }
   }
 
   void waitForEmptyBacklog(String path) throws IOException {
-    waitUntil(path + " has converged", () -> inspector.getBacklog(path).getConverged());
+    // Each count scans the queues, so frequent polls would compete with the reconciler.
+    waitUntil(
+        path + " has converged",
+        POLL_INTERVAL.plus(maxLag.dividedBy(20)),
+        () -> inspector.getBacklog(path).getConverged());
   }
 
   /** Checks that the objects under a converged directory equal its recursive listing (G8). */

@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Counts the index's work over the life of 200,000 files (journal/072), on the simulated cluster of
+# the reconciler's tests with 18 partitions and 90 s of lag.
+# Usage: run.sh CLASS_DIRECTORY, which is the output of "bin/simulate --build" at any commit.
+set -euo pipefail
+
+here=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+tests=$here/../../listguard-server/src/test/java/io/listguard/server
+output_directory=$(mktemp -d)
+trap 'rm -rf "$output_directory"' EXIT
+count=io.listguard.server.reconciler.ReconcilerCost.count
+
+sed -e 's/PARTITION_COUNT = 3/PARTITION_COUNT = 18/' \
+  -e "s/transactions().handle(request)/transactions().handle(${count}Request(request))/" \
+  "$tests/testing/SimulatedCluster.java" > "$output_directory/SimulatedCluster.java"
+sed -e "s/return rows.get(key)/${count}Event(\"point reads\", 1); &/" \
+  -e "s/if (!visitor.test(/${count}Event(\"scanned rows\", 1); &/" \
+  "$tests/testing/MemoryRows.java" > "$output_directory/MemoryRows.java"
+sed -e 's/LAG = Duration.ofSeconds(4)/LAG = Duration.ofSeconds(90)/' \
+  -e 's/REQUEST = Duration.ofSeconds(1)/REQUEST = Duration.ofSeconds(30)/' \
+  -e "s/request -> {}/request -> ${count}Event(\"listed keys\", request.resultCount())/" \
+  "$tests/reconciler/ReconcilerFixture.java" > "$output_directory/ReconcilerFixture.java"
+javac -proc:none -cp "$1/*" -d "$output_directory" "$output_directory"/*.java "$here/ReconcilerCost.java"
+java -XX:+UseSerialGC -Xmx3g -cp "$output_directory:$1/*" io.listguard.server.reconciler.ReconcilerCost

@@ -1,0 +1,65 @@
+package io.listguard.server.reconciler;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.transaction.Rows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The encoding of claims. Claims on sibling keys that are made together share one row and one
+ * deadline. The row is stored under the lowest key, and is only ever replaced as a whole.
+ */
+final class ClaimRows {
+  private ClaimRows() {}
+
+  /** Returns the row for {@code claims}, whose keys have the same parent prefix. */
+  static StoredRow createRow(Schema schema, Map<String, Claim> claims) {
+    String firstKey = Collections.min(claims.keySet(), Rows::compareText);
+    int prefixLength = Schema.getParentPrefix(firstKey).length();
+    Claim.Builder first = requireNonNull(claims.get(firstKey)).toBuilder();
+    claims.forEach(
+        (key, claim) -> {
+          if (!key.equals(firstKey)) {
+            first.putSiblings(key.substring(prefixLength), claim);
+          }
+        });
+    return new StoredRow(schema.locateClaim(firstKey), first.build().toByteString());
+  }
+
+  /** Returns the claims of {@code row} by object key. */
+  static Map<String, Claim> parseClaims(StoredRow row) {
+    Claim first = row.parse(Claim.parser());
+    String firstKey = Schema.getObjectKey(row);
+    String prefix = Schema.getParentPrefix(firstKey);
+    Map<String, Claim> claims = new LinkedHashMap<>();
+    claims.put(firstKey, first.toBuilder().clearSiblings().build());
+    first.getSiblingsMap().forEach((name, claim) -> claims.put(prefix + name, claim));
+    return claims;
+  }
+
+  /** Scans the claims of the siblings of {@code key} for its own. */
+  static CompletableFuture<Optional<Claim>> findClaim(RowFinder rows, String key) {
+    RowAddress address = rows.schema().locateClaim(key);
+    List<Claim> found = new ArrayList<>();
+    return rows.scanRows(
+            List.of(address.partition()),
+            rows.schema().locateClaim(Schema.getParentPrefix(key)).key(),
+            RowFinder.getSuccessor(address.key()),
+            page -> {
+              page.stream()
+                  .flatMap(row -> Stream.ofNullable(parseClaims(row).get(key)))
+                  .forEach(found::add);
+              return completedFuture(found.isEmpty());
+            })
+        .thenApply(unused -> found.stream().findFirst());
+  }
+}

@@ -1,0 +1,163 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.transaction.Periodic;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/**
+ * Scans one lane, and passes each page's due rows to the handler. One scan runs at a time.
+ *
+ * <p>Rows wait for minutes, so a large lane is read in full only every half lag bound. In between,
+ * only the key ranges that were seen to have a due row are read. That can delay a new row, and
+ * cannot lose it.
+ */
+final class LaneScanner {
+  private static final int LARGE_LANE_ITEM_COUNT = 1024;
+
+  /** The key range from the end of the previous segment, and what its last scan found. */
+  private record Segment(ByteString endKey, LaneSummary summary) {}
+
+  private final ReconcilerContext context;
+  private final WorkScanner.Lane lane;
+  private final IntPredicate isDriver;
+  private final WorkScanner.Handler handler;
+  private List<Segment> segments = List.of();
+  private long nextFullScanTimestamp;
+  private CompletableFuture<Void> previousPage = completedFuture(null);
+  private volatile boolean running;
+
+  LaneScanner(
+      ReconcilerContext context,
+      WorkScanner.Lane lane,
+      IntPredicate isDriver,
+      WorkScanner.Handler handler) {
+    this.context = context;
+    this.lane = lane;
+    this.isDriver = isDriver;
+    this.handler = handler;
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  boolean needsFullScan() {
+    return context.index().getLatestTimestamp() >= nextFullScanTimestamp;
+  }
+
+  /** Reads the whole lane, which has rows only in {@code partitions}. */
+  void startFullScan(List<Integer> partitions) {
+    nextFullScanTimestamp =
+        context.index().getLatestTimestamp() + context.config().lagBound().toNanos() / 2;
+    KeyBuilder prefix = lane.newKeyPrefix();
+    startScan(
+        () ->
+            partitions.isEmpty()
+                ? completedFuture(null)
+                : scanRange(partitions, prefix.build(), prefix.buildPrefixEnd()));
+  }
+
+  /** Reads the segments that have a row which is due at {@code timestamp}. */
+  void startPartialScan(long timestamp) {
+    List<Integer> partitions =
+        lane.queue().isScattered() ? context.schema().getPartitions() : List.of(lane.driver());
+    Queue<Segment> remaining = new ArrayDeque<>(segments);
+    Supplier<CompletableFuture<Void>> scanNextSegment =
+        () -> {
+          Segment segment = remaining.remove();
+          if (segment.summary().earliestDueTimestamp > timestamp) {
+            segments.add(segment);
+            return completedFuture(null);
+          }
+          while (!remaining.isEmpty()
+              && remaining.element().summary().earliestDueTimestamp <= timestamp) {
+            segment = remaining.remove();
+          }
+          ByteString startKey =
+              segments.isEmpty()
+                  ? lane.newKeyPrefix().build()
+                  : segments.get(segments.size() - 1).endKey();
+          return scanRange(partitions, startKey, segment.endKey());
+        };
+    startScan(
+        () ->
+            Futures.repeatWhile(
+                () -> scanNextSegment.get().thenApply(unused -> !remaining.isEmpty())));
+  }
+
+  private void startScan(Supplier<CompletableFuture<Void>> scan) {
+    running = true;
+    segments = new ArrayList<>();
+    CompletableFuture<Void> scanned = Futures.call(scan);
+    Periodic.ignoreResult(
+        scanned
+            .exceptionally(context.monitor()::reportFailure)
+            .thenCompose(unused -> previousPage)
+            .thenRun(() -> finishScan(!scanned.isCompletedExceptionally())));
+  }
+
+  private void finishScan(boolean complete) {
+    var total = new LaneSummary();
+    if (complete) {
+      segments.forEach(segment -> total.addAll(segment.summary()));
+      context.monitor().recordScan(lane, total);
+    }
+    if (total.itemCount < LARGE_LANE_ITEM_COUNT) {
+      nextFullScanTimestamp = 0;
+    }
+    running = false;
+  }
+
+  private CompletableFuture<Void> scanRange(
+      List<Integer> partitions, ByteString startKey, ByteString endKey) {
+    return context
+        .rows()
+        .scanRows(partitions, startKey, endKey, page -> handlePage(page, endKey))
+        .thenRun(
+            () ->
+                segments.set(
+                    segments.size() - 1,
+                    new Segment(endKey, segments.get(segments.size() - 1).summary())));
+  }
+
+  /** Two pages are handled at a time. One that fails does not keep the scan from the next. */
+  private CompletableFuture<Boolean> handlePage(List<StoredRow> page, ByteString endKey) {
+    long now = context.index().getLatestTimestamp();
+    var summary = new LaneSummary();
+    List<StoredRow> dueRows = new ArrayList<>();
+    for (StoredRow row : page) {
+      WorkQueue.State state = lane.queue().parseState(row);
+      summary.addRow(state, now);
+      if (state.dueTimestamp() <= now) {
+        dueRows.add(row);
+      }
+    }
+    segments.add(
+        new Segment(
+            page.isEmpty()
+                ? endKey
+                : RowFinder.getSuccessor(page.get(page.size() - 1).address().key()),
+            summary));
+    if (dueRows.isEmpty()) {
+      return completedFuture(true);
+    }
+    if (!isDriver.test(lane.driver())) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Void> awaited = previousPage;
+    previousPage =
+        Futures.call(() -> handler.handleRows(dueRows))
+            .exceptionally(context.monitor()::reportFailure);
+    return awaited.thenApply(unused -> true);
+  }
+}
