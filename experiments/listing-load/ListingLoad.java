@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * java -cp CLASS_PATH ListingLoad.java CLUSTER_DIRECTORY SECONDS MODE:FILES:DIRECTORIES...
  * </pre>
  *
- * MODE is create, cold (each directory once per node), first, repeat or recursive.
+ * MODE is create, cold (each directory once per node), first, repeat, recursive, single (one caller;
+ * with a tiny listing.cache-size each call is a load) or merged (generated objects, 100,000 files).
  */
 public final class ListingLoad {
   private static volatile long checksum;
@@ -40,7 +41,7 @@ public final class ListingLoad {
               .map(builder -> builder.listingCacheSize(fields[0].equals("repeat") ? 1 << 28 : 0).build())
               .toList();
       for (ListGuardClient client : clients) {
-        client.createDirectories("/load/warehouse/size-" + fields[1]);
+        client.createDirectories("/load/_temporary/size-" + fields[1]);
       }
       long start = System.nanoTime();
       long end = start + Long.parseLong(arguments[1]) * 1_000_000_000;
@@ -59,7 +60,10 @@ public final class ListingLoad {
 
   private static int runStep(
       List<ListGuardClient> clients, String mode, int fileCount, int directoryCount, long endNanos) {
-    IntFunction<String> directory = i -> "/load/warehouse/size-" + fileCount + "/job-" + i % directoryCount;
+    IntFunction<String> directory =
+        i -> mode.equals("merged")
+            ? "/warehouse/table-%05d/day=000".formatted(i % directoryCount)
+            : "/load/_temporary/size-" + fileCount + "/job-" + i % directoryCount;
     IntFunction<ListGuardClient> client = i -> clients.get(i % clients.size());
     if (mode.equals("create")) {
       return runCalls(
@@ -73,7 +77,7 @@ public final class ListingLoad {
     ListOptions options = mode.equals("recursive") ? ListOptions.RECURSIVE : ListOptions.CHILDREN;
     boolean cold = mode.equals("cold");
     return runCalls(
-        cold || options.recursive() ? 1 : 96,
+        mode.equals("first") || mode.equals("repeat") ? 96 : 1,
         i -> cold ? i < directoryCount * clients.size() : System.nanoTime() < endNanos,
         i -> client.apply(i).listAsync(directory.apply(i / clients.size()), options)
             .thenAccept(listing -> readEntries(listing, fileCount)));

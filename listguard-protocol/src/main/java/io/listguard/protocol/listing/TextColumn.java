@@ -12,12 +12,14 @@ import java.util.Map;
 /** Texts stored as one {@link TextTemplate} per length, a template index each, and their fields. */
 final class TextColumn {
   private final byte[] bytes;
+  private final int count;
   private final TextTemplate[] templates;
   private final NumberColumn templateIndexes;
   private final int fieldsOffset;
 
   TextColumn(BlockInput input, int count) {
     bytes = input.bytes;
+    this.count = count;
     int templateCount = input.readUnsignedShort();
     checkFormat(templateCount >= 1 && templateCount <= count, "invalid template count");
     templates = new TextTemplate[templateCount];
@@ -27,10 +29,10 @@ final class TextColumn {
       templates[i] = new TextTemplate(Arrays.copyOfRange(bytes, offset, offset + length));
     }
     templateIndexes = new NumberColumn(input, count);
-    fieldsOffset = input.skipBytes(countFields(count));
+    fieldsOffset = input.skipBytes(countFields());
   }
 
-  private int countFields(int count) {
+  private int countFields() {
     if (templates.length == 1) {
       return count * templates[0].fieldCount;
     }
@@ -41,6 +43,10 @@ final class TextColumn {
       fieldCount += templates[(int) index].fieldCount;
     }
     return fieldCount;
+  }
+
+  private TextTemplate getTemplate(int index) {
+    return templates[templates.length == 1 ? 0 : (int) templateIndexes.getValue(index)];
   }
 
   boolean hasEmptyTemplate() {
@@ -56,57 +62,106 @@ final class TextColumn {
     Map<Integer, Integer> indexesByLength = new HashMap<>();
     List<List<byte[]>> groups = new ArrayList<>();
     long[] indexes = new long[texts.size()];
+    int groupIndex = 0;
+    int groupLength = -1;
     for (int i = 0; i < indexes.length; i++) {
       byte[] text = texts.get(i);
-      int index = indexesByLength.getOrDefault(text.length, groups.size());
-      if (index == groups.size()) {
-        indexesByLength.put(text.length, index);
-        groups.add(new ArrayList<>());
+      if (text.length != groupLength) {
+        groupLength = text.length;
+        groupIndex = indexesByLength.getOrDefault(groupLength, groups.size());
+        if (groupIndex == groups.size()) {
+          indexesByLength.put(groupLength, groupIndex);
+          groups.add(new ArrayList<>());
+        }
       }
-      groups.get(index).add(text);
-      indexes[i] = index;
+      groups.get(groupIndex).add(text);
+      indexes[i] = groupIndex;
     }
-    List<TextTemplate> templates = groups.stream().map(TextTemplate::deriveFrom).toList();
+    List<TextTemplate> templates = new ArrayList<>();
+    int fieldCount = 0;
+    for (List<byte[]> group : groups) {
+      TextTemplate template = TextTemplate.deriveFrom(group.toArray(byte[][]::new));
+      templates.add(template);
+      fieldCount += group.size() * template.fieldCount;
+    }
     output.putShort((short) templates.size());
     for (TextTemplate template : templates) {
       output.putShort((short) template.pattern.length).put(template.pattern);
     }
     NumberColumn.encode(indexes, output);
+    byte[] fields = new byte[fieldCount];
+    int fieldOffset = 0;
     for (int i = 0; i < indexes.length; i++) {
-      templates.get((int) indexes[i]).encodeFields(texts.get(i), output);
+      TextTemplate template = templates.get((int) indexes[i]);
+      template.encodeFields(texts.get(i), fields, fieldOffset);
+      fieldOffset += template.fieldCount;
     }
+    output.put(fields);
   }
 
-  /** Decodes texts into one reused buffer. */
+  /**
+   * Decodes texts into reused buffers, several texts ahead. That makes the inner loops long, and
+   * lets their narrow stores finish before the caller's wide loads
+   * (journal/066-listing-roofline.md).
+   */
   static final class Decoder {
+    private static final int MAX_RUN_LENGTH = 32;
     private static final TextTemplate EMPTY = new TextTemplate(new byte[0]);
 
     byte[] text = EMPTY.pattern;
     int length;
+    private byte[][] buffers = {};
     private TextTemplate template = EMPTY;
+
+    /** This many of {@code buffers} hold the pattern of {@code template}. */
+    private int patternCount;
+
+    private int runStart;
+    private int runEnd;
     private int fieldOffset;
 
     /** Decodes one text. A column's indexes must be passed in order, starting at 0. */
     void decodeText(TextColumn column, int index) {
-      if (index == 0) {
-        fieldOffset = column.fieldsOffset;
-        selectTemplate(column.templates[0]);
+      if (index == runEnd || index == 0) {
+        decodeRun(column, index);
       }
-      if (column.templates.length > 1) {
-        selectTemplate(column.templates[(int) column.templateIndexes.getValue(index)]);
-      }
-      template.decodeFields(column.bytes, fieldOffset, text);
-      fieldOffset += template.fieldCount;
+      text = buffers[index - runStart];
     }
 
-    private void selectTemplate(TextTemplate next) {
+    /** Decodes the texts from {@code start} on that have the same template. */
+    private void decodeRun(TextColumn column, int start) {
+      TextTemplate next = column.getTemplate(start);
+      int maxEnd = Math.min(column.count, start + MAX_RUN_LENGTH);
+      runStart = start;
+      runEnd = column.templates.length == 1 ? maxEnd : start + 1;
+      while (runEnd < maxEnd && column.getTemplate(runEnd) == next) {
+        runEnd++;
+      }
+      if (start == 0) {
+        fieldOffset = column.fieldsOffset;
+      }
+      int count = runEnd - start;
+      copyPattern(next, count);
+      next.decodeFields(column.bytes, fieldOffset, buffers, count);
+      fieldOffset += count * next.fieldCount;
+    }
+
+    private void copyPattern(TextTemplate next, int count) {
       if (next != template) {
         template = next;
         length = next.pattern.length;
-        if (text.length < length) {
-          text = new byte[2 * length];
+        patternCount = 0;
+      }
+      if (buffers.length == 0) {
+        buffers = new byte[MAX_RUN_LENGTH][];
+        Arrays.fill(buffers, EMPTY.pattern);
+      }
+      for (; patternCount < count; patternCount++) {
+        if (buffers[patternCount].length < length) {
+          buffers[patternCount] = next.pattern.clone();
+        } else {
+          System.arraycopy(next.pattern, 0, buffers[patternCount], 0, length);
         }
-        System.arraycopy(next.pattern, 0, text, 0, length);
       }
     }
   }

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 
 /**
  * The bytes that some UTF-8 texts of one length have in common. Two byte values that UTF-8 never
@@ -57,14 +56,9 @@ final class TextTemplate {
   }
 
   /** Returns the template of {@code texts}, which all have the same length. */
-  static TextTemplate deriveFrom(List<byte[]> texts) {
-    byte[] pattern = texts.get(0).clone();
-    byte[] differences = new byte[pattern.length];
-    for (byte[] text : texts) {
-      for (int i = 0; i < pattern.length; i++) {
-        differences[i] = (byte) (differences[i] | (text[i] ^ pattern[i]));
-      }
-    }
+  static TextTemplate deriveFrom(byte[][] texts) {
+    byte[] pattern = texts[0].clone();
+    byte[] differences = findDifferences(texts);
     for (int i = 0; i < pattern.length; i++) {
       if (differences[i] == 0) {
         continue;
@@ -78,7 +72,32 @@ final class TextTemplate {
     return new TextTemplate(pattern);
   }
 
-  private static boolean haveHexPair(List<byte[]> texts, int offset) {
+  /** Returns, at each offset, the bits in which any text differs from the first. */
+  private static byte[] findDifferences(byte[][] texts) {
+    byte[] first = texts[0];
+    byte[] differences = new byte[first.length];
+    if (first.length < Long.BYTES) {
+      for (byte[] text : texts) {
+        for (int i = 0; i < first.length; i++) {
+          differences[i] = (byte) (differences[i] | (text[i] ^ first[i]));
+        }
+      }
+      return differences;
+    }
+    ByteBuffer words = ByteBuffer.wrap(differences).order(ByteOrder.LITTLE_ENDIAN);
+    for (int start = 0; start < first.length; start += Long.BYTES) {
+      int offset = Math.min(start, first.length - Long.BYTES);
+      long firstWord = BlockInput.getLong(first, offset);
+      long difference = 0;
+      for (byte[] text : texts) {
+        difference |= BlockInput.getLong(text, offset) ^ firstWord;
+      }
+      words.putLong(offset, difference);
+    }
+    return differences;
+  }
+
+  private static boolean haveHexPair(byte[][] texts, int offset) {
     for (byte[] text : texts) {
       if (HEX_PAIRS[packHexPair(text, offset)] != (short) SHORTS.get(text, offset)) {
         return false;
@@ -95,22 +114,27 @@ final class TextTemplate {
     return ((digits << 4) | (digits >> 8)) & 0xff;
   }
 
-  void encodeFields(byte[] text, ByteBuffer output) {
+  /** Writes the fields of {@code text} at {@code fieldOffset}. */
+  void encodeFields(byte[] text, byte[] fields, int fieldOffset) {
     for (int offset : hexOffsets) {
-      output.put((byte) packHexPair(text, offset));
+      fields[fieldOffset++] = (byte) packHexPair(text, offset);
     }
     for (int offset : byteOffsets) {
-      output.put(text[offset]);
+      fields[fieldOffset++] = text[offset];
     }
   }
 
-  /** Writes the fields at {@code fieldOffset} into {@code text}, which holds the pattern. */
-  void decodeFields(byte[] block, int fieldOffset, byte[] text) {
+  /** Writes the fields at {@code fieldOffset} into {@code count} texts, which hold the pattern. */
+  void decodeFields(byte[] block, int fieldOffset, byte[][] texts, int count) {
     for (int offset : hexOffsets) {
-      SHORTS.set(text, offset, HEX_PAIRS[block[fieldOffset++] & 0xff]);
+      for (int i = 0, source = fieldOffset++; i < count; i++, source += fieldCount) {
+        SHORTS.set(texts[i], offset, HEX_PAIRS[block[source] & 0xff]);
+      }
     }
     for (int offset : byteOffsets) {
-      text[offset] = block[fieldOffset++];
+      for (int i = 0, source = fieldOffset++; i < count; i++, source += fieldCount) {
+        texts[i][offset] = block[source];
+      }
     }
   }
 }
