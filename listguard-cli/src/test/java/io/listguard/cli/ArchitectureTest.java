@@ -32,6 +32,7 @@ class ArchitectureTest {
           "server.reconciler",
           "server.rpc",
           "server.admin",
+          "server.backup",
           "launcher",
           "verification",
           "cli");

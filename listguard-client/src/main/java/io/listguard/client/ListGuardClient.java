@@ -12,6 +12,8 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.AdminResponse;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
@@ -311,6 +313,13 @@ public final class ListGuardClient implements AutoCloseable {
   public CompletableFuture<OverlayResponse> sendOverlayAsync(
       OverlayRequest request, Duration timeout) {
     return sendUnhedged(Request.newBuilder().setOverlay(request), timeout, Response::getOverlay);
+  }
+
+  /** Sends one step of a backup or restore, as {@link #sendAdmin} does. */
+  public BackupResponse sendBackup(BackupRequest request, Duration timeout)
+      throws ListGuardException {
+    return Calls.awaitMutation(
+        sendUnhedged(Request.newBuilder().setBackup(request), timeout, Response::getBackup));
   }
 
   private <T> CompletableFuture<T> sendUnhedged(

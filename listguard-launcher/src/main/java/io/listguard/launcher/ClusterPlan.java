@@ -8,9 +8,6 @@ import io.listguard.common.Settings;
 import io.listguard.common.Units;
 import io.listguard.gateway.GatewaySettings;
 import io.listguard.objectstore.s3.S3Config;
-import io.listguard.protocol.wire.Grant;
-import io.listguard.protocol.wire.Principal;
-import io.listguard.protocol.wire.Right;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.TokenSigner;
 import io.listguard.simulator.SimulatorSettings;
@@ -28,12 +25,6 @@ final class ClusterPlan {
   static final int MAX_PER_ROLE = 32;
 
   private static final String BUCKET = "data";
-  private static final Principal GATEWAY_PRINCIPAL =
-      Principal.newBuilder()
-          .setTokenId("gateway")
-          .setName("gateway")
-          .addGrants(Grant.newBuilder().setRight(Right.RIGHT_WRITE).setPath("/"))
-          .build();
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path directory;
@@ -117,7 +108,8 @@ final class ClusterPlan {
     return addStoreAccess(base)
         .with(GatewaySettings.ADDRESS, formatAddress(ProcessRole.GATEWAY, index, 0))
         .with(GatewaySettings.ENDPOINTS, endpoints)
-        .with(GatewaySettings.TOKEN, new TokenSigner(clusterSecret).createToken(GATEWAY_PRINCIPAL));
+        .with(
+            GatewaySettings.TOKEN, new TokenSigner(clusterSecret).createToken(TokenSigner.GATEWAY));
   }
 
   private Settings addAccount(Settings base) {

@@ -30,6 +30,7 @@ import io.listguard.server.admin.NodeMonitor;
 import io.listguard.server.admin.RequestRecorder;
 import io.listguard.server.admin.StatusCollector;
 import io.listguard.server.admin.TokenRegistry;
+import io.listguard.server.backup.BackupService;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.replication.ReplicationConfig;
 import io.listguard.server.replication.ReplicationSettings;
@@ -170,8 +171,15 @@ public final class IndexNode {
     Periodic.start(scheduler, REVOCATION_POLL_INTERVAL, replicas.getFailure(), tokens::readTokens);
 
     var clientLoops = new EventLoops("client", threadCount);
+    var backups =
+        new BackupService(
+            index,
+            settings.get(NodeSettings.INCARNATION),
+            services.getReconciler().getBackupSupport(),
+            tokens);
     RequestHandler handler =
-        services.createHandler(next -> new AccessControl(tokens, admin.createHandler(next)));
+        services.createHandler(
+            next -> new AccessControl(tokens, admin.createHandler(backups.createHandler(next))));
     RpcServer clientServer =
         startClientServer(
             clientLoops, new RequestRecorder(metrics, auditLog, hotDirectories, handler));

@@ -134,18 +134,17 @@ public final class IndexServices implements AutoCloseable {
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(
       Principal principal, RpcMessage<Request> message) {
     Request request = message.message();
+    reconciler.checkBucketOwnership();
     return switch (request.getBodyCase()) {
       case LOOKUP ->
           toReply(
               namespace.lookUp(NamespacePath.parse(request.getLookup().getPath())),
               Response.Builder::setLookup);
       case RESOLVE -> resolveDirectory(request.getResolve());
-      case MUTATION -> {
-        reconciler.checkBucketOwnership();
-        yield toReply(
-            namespace.mutate(request.getMutation(), principal.getTokenId()),
-            Response.Builder::setMutation);
-      }
+      case MUTATION ->
+          toReply(
+              namespace.mutate(request.getMutation(), principal.getTokenId()),
+              Response.Builder::setMutation);
       case LIST ->
           listings
               .list(request.getList())

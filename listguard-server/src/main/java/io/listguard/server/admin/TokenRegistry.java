@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.BackupTokens;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Grant;
 import io.listguard.protocol.wire.Principal;
@@ -31,7 +32,10 @@ public final class TokenRegistry {
   private static final int MAX_PRINCIPAL_BYTES = 4096;
   private static final int MAX_ROW_BYTES = 1 << 20;
   private static final TokenList INITIAL_TOKENS =
-      TokenList.newBuilder().addActive(TokenSigner.INITIAL_ADMIN).build();
+      TokenList.newBuilder()
+          .addActive(TokenSigner.INITIAL_ADMIN)
+          .addActive(TokenSigner.GATEWAY)
+          .build();
 
   private final Index index;
   private final TokenSigner signer;
@@ -103,6 +107,34 @@ public final class TokenRegistry {
               tokens.getActiveList().stream()
                   .anyMatch(other -> other.getGrantsList().containsAll(adminGrants)),
               "Token " + id + " is the last one with the admin right on /; create another first");
+        });
+  }
+
+  /** Returns the tokens for a backup, which holds nothing that authenticates a caller. */
+  public CompletableFuture<BackupTokens> exportTokens() {
+    return readTokens()
+        .thenApply(
+            tokens ->
+                BackupTokens.newBuilder()
+                    .setSecretFingerprint(signer.getFingerprint())
+                    .setList(tokens)
+                    .build());
+  }
+
+  /** Adds the tokens and revocations of {@code backup}, if this cluster's secret signed them. */
+  public CompletableFuture<TokenList> importTokens(BackupTokens backup) {
+    if (!backup.getSecretFingerprint().equals(signer.getFingerprint())) {
+      return readTokens();
+    }
+    return updateTokens(
+        tokens -> {
+          TokenList both = tokens.mergeFrom(backup.getList()).build();
+          var revoked = ImmutableSet.copyOf(both.getRevokedIdsList());
+          tokens.clear().addAllRevokedIds(revoked);
+          both.getActiveList().stream()
+              .distinct()
+              .filter(token -> !revoked.contains(token.getTokenId()))
+              .forEach(tokens::addActive);
         });
   }
 

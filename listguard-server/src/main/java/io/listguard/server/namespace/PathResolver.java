@@ -177,7 +177,7 @@ public final class PathResolver {
     return links.isEmpty() ? directoryId : links.get(links.size() - 1).getParentId();
   }
 
-  static void putLink(Transaction transaction, long directoryId, SlotKey slot) {
+  public static void putLink(Transaction transaction, long directoryId, SlotKey slot) {
     var link = ParentLink.newBuilder().setParentId(slot.directoryId()).setName(slot.name()).build();
     transaction.putRow(
         DirectoryIds.getLinkPartition(directoryId), getLinkKey(directoryId), link.toByteString());

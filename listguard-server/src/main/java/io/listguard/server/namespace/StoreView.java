@@ -154,7 +154,7 @@ public final class StoreView {
         "The object store failed: " + Futures.unwrap(failure).getMessage());
   }
 
-  private static Entry toDirectory(String key) {
+  public static Entry toDirectory(String key) {
     return Entry.newBuilder()
         .setDirectory(DirectoryEntry.newBuilder().setBackingPrefix(key + "/"))
         .build();

@@ -2,34 +2,49 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
-import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
+import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Keeps two clusters from reconciling one bucket.
+ * Keeps two indexes from reconciling one bucket.
  *
  * <p>Invariant: the reconciler starts only after a listing, a lag bound after this cluster wrote
  * its ownership object, showed no other. Of two clusters, the later writer therefore sees the
- * earlier. The result is kept in the index, so a latecomer cannot stop the owner.
+ * earlier. The result is kept in the index, so a latecomer cannot stop the owner. Only a restore
+ * does, by replacing the owner's object with its own. The index records that it will write the
+ * object, so an index that was emptied does not mistake its predecessor's object for its own.
  */
 final class BucketOwnership {
   static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
+
+  private static final RowAddress INTENT =
+      new RowAddress(Schema.GLOBAL_PARTITION, Table.OWNERSHIP_INTENT.newKey().build());
+  private static final RowAddress RESTORE =
+      new RowAddress(Schema.GLOBAL_PARTITION, Table.RESTORE.newKey().build());
 
   private final ReconcilerContext context;
   private final String objectKey;
   private final RowAddress confirmation;
   private volatile boolean confirmed;
-  private volatile Optional<String> conflict = Optional.empty();
+  private volatile Optional<Failure> conflict = Optional.empty();
+  private volatile long listedNanos;
 
   BucketOwnership(ReconcilerContext context) {
     this.context = context;
@@ -41,64 +56,196 @@ final class BucketOwnership {
   }
 
   boolean isConfirmed() {
-    return confirmed;
+    return confirmed && conflict.isEmpty();
   }
 
-  /** Describes the other cluster's ownership, if that is what keeps this one from starting. */
-  Optional<String> getConflict() {
-    return confirmed ? Optional.empty() : conflict;
+  /** Returns why this cluster must neither serve the namespace nor change the bucket. */
+  Optional<Failure> getConflict() {
+    return conflict;
   }
 
-  CompletableFuture<Void> tryConfirm() {
-    if (confirmed) {
+  private Duration getCheckInterval() {
+    return context.config().leaseDuration().dividedBy(2);
+  }
+
+  /** Acquires the ownership, or checks that it has not been taken over. Calls must not overlap. */
+  CompletableFuture<Void> refreshState() {
+    long now = context.scheduler().nanoTime();
+    if (confirmed && now - listedNanos < getCheckInterval().toNanos()) {
       return completedFuture(null);
     }
-    return context
-        .rows()
-        .findRows(List.of(confirmation), Function.identity())
-        .thenCompose(found -> found.isEmpty() ? acquireOwnership() : completedFuture(0L))
-        .thenRun(() -> confirmed = true);
+    return listOwnerKeys()
+        .thenCompose(
+            keys -> {
+              listedNanos = now;
+              if (!keys.contains(objectKey)) {
+                requireNoOtherOwner(keys);
+              } else if (confirmed) {
+                conflict = Optional.empty();
+              }
+              return confirmed ? completedFuture(null) : confirmOwnership(keys);
+            });
   }
 
-  private CompletableFuture<Long> acquireOwnership() {
-    return requireNoOtherOwner()
+  private CompletableFuture<Void> confirmOwnership(List<String> ownerKeys) {
+    return readRows()
         .thenCompose(
-            unused ->
-                context
-                    .store()
-                    .putObject(objectKey, ByteBuffer.allocate(0), ObjectMetadata.EMPTY, null))
+            rows ->
+                rows.containsKey(confirmation)
+                    ? completedFuture(0L)
+                    : acquireOwnership(ownerKeys, rows.keySet()))
+        .thenRun(
+            () -> {
+              conflict = Optional.empty();
+              confirmed = true;
+            });
+  }
+
+  private CompletableFuture<Long> acquireOwnership(List<String> ownerKeys, Set<RowAddress> rows) {
+    if (rows.contains(RESTORE)) {
+      throw recordConflict(
+          ErrorCode.UNAVAILABLE, "A restore has not finished. If it was interrupted, run it again");
+    }
+    requireIndexNotLost(ownerKeys, rows);
+    requireNoOtherOwner(ownerKeys);
+    conflict = Optional.empty();
+    return (rows.contains(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
+        .thenCompose(unused -> putObject())
         .thenCompose(
             unused ->
                 context
                     .scheduler()
                     .sleep(context.config().lagBound().plus(context.config().clockMargin())))
-        .thenCompose(unused -> requireNoOtherOwner())
+        .thenCompose(unused -> listOwnerKeys())
+        .thenAccept(this::requireNoOtherOwner)
+        .thenCompose(unused -> beginInsert(confirmation).commit());
+  }
+
+  /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
+  CompletableFuture<Takeover> beginRestore(String backupId) {
+    ReconcilerConfig config = context.config();
+    // The owner sees the takeover at its first check after the lag. Its last claims then settle.
+    Duration delay =
+        config
+            .lagBound()
+            .plus(getCheckInterval())
+            .plus(config.getScanInterval())
+            .plus(config.getRequestWindow())
+            .plus(config.getSettleTime());
+    return listOwnerKeys()
         .thenCompose(
-            unused -> {
-              Transaction transaction = context.index().beginBackgroundTransaction();
-              confirmation.putEmpty(transaction);
-              return transaction.commit();
+            keys ->
+                readRows()
+                    .thenCompose(
+                        rows -> recordRestore(keys, rows, ByteString.copyFromUtf8(backupId))))
+        .thenCompose(unused -> putObject())
+        .thenCompose(unused -> listOwnerKeys())
+        .thenCompose(
+            keys ->
+                Futures.runAll(
+                    selectOtherOwners(keys), key -> context.store().deleteObject(key, null)))
+        .thenApply(
+            unused ->
+                Takeover.newBuilder()
+                    .setOwnershipKey(objectKey)
+                    .setDelayMillis(delay.toMillis())
+                    .build());
+  }
+
+  private CompletableFuture<Long> recordRestore(
+      List<String> ownerKeys, Map<RowAddress, StoredRow> rows, ByteString backupId) {
+    requireIndexNotLost(ownerKeys, rows.keySet());
+    StoredRow unfinished = rows.get(RESTORE);
+    if (unfinished != null && unfinished.value().equals(backupId)) {
+      return completedFuture(0L);
+    }
+    if (!rows.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.PRECONDITION_FAILED,
+          "A restore needs a new cluster, but this one "
+              + (unfinished == null
+                  ? "has already served the bucket"
+                  : "holds a part of another backup"));
+    }
+    Transaction transaction = beginInsert(INTENT);
+    transaction.putRow(RESTORE.partition(), RESTORE.key(), backupId);
+    return transaction.commit();
+  }
+
+  CompletableFuture<Void> requireUnfinishedRestore() {
+    return readRows()
+        .thenAccept(
+            rows -> {
+              if (!rows.containsKey(RESTORE)) {
+                throw new RequestException(
+                    ErrorCode.PRECONDITION_FAILED, "No restore is in progress");
+              }
             });
   }
 
-  private CompletableFuture<Void> requireNoOtherOwner() {
+  /** The cluster then acquires the ownership as a new one does. */
+  CompletableFuture<Long> finishRestore() {
+    Transaction transaction = context.index().beginTransaction();
+    RESTORE.delete(transaction);
+    return transaction.commit();
+  }
+
+  /** A restore inserts the first two rows at once, so they are read in this order. */
+  private CompletableFuture<Map<RowAddress, StoredRow>> readRows() {
+    return context.rows().findRows(List.of(INTENT, RESTORE, confirmation), Function.identity());
+  }
+
+  private Transaction beginInsert(RowAddress row) {
+    Transaction transaction = context.index().beginBackgroundTransaction();
+    row.requireAbsent(transaction);
+    row.putEmpty(transaction);
+    return transaction;
+  }
+
+  private CompletableFuture<String> putObject() {
+    return context.store().putObject(objectKey, ByteBuffer.allocate(0), ObjectMetadata.EMPTY, null);
+  }
+
+  private CompletableFuture<List<String>> listOwnerKeys() {
+    List<String> keys = new ArrayList<>();
     return context
         .probe()
         .listObjects(
             PREFIX,
             objects -> {
-              for (ObjectSummary object : objects) {
-                if (!object.key().equals(objectKey)) {
-                  String message =
-                      "Another ListGuard cluster guards this bucket. If that cluster is gone for good, delete its ownership object '"
-                          + object.key()
-                          + "'";
-                  conflict = Optional.of(message);
-                  throw new RequestException(ErrorCode.PRECONDITION_FAILED, message);
-                }
-              }
+              objects.forEach(object -> keys.add(object.key()));
               return completedFuture(true);
             })
-        .thenRun(() -> conflict = Optional.empty());
+        .thenApply(unused -> keys);
+  }
+
+  private List<String> selectOtherOwners(List<String> ownerKeys) {
+    return ownerKeys.stream().filter(key -> !key.equals(objectKey)).toList();
+  }
+
+  /** {@code rows} must have been read after {@code ownerKeys}. */
+  private void requireIndexNotLost(List<String> ownerKeys, Set<RowAddress> rows) {
+    if (ownerKeys.contains(objectKey) && !rows.contains(INTENT)) {
+      throw recordConflict(
+          ErrorCode.PRECONDITION_FAILED,
+          "The index is empty, but this cluster has guarded the bucket before. Create a cluster with another cluster.incarnation, and run `listguard restore` or `listguard recover`");
+    }
+  }
+
+  private void requireNoOtherOwner(List<String> ownerKeys) {
+    List<String> others = selectOtherOwners(ownerKeys);
+    if (!others.isEmpty()) {
+      throw recordConflict(
+          ErrorCode.PRECONDITION_FAILED,
+          "Another ListGuard cluster guards this bucket, with the ownership object '"
+              + others.get(0)
+              + "'. If that cluster is gone for good, run `listguard restore` or `listguard recover` on a new cluster");
+    }
+  }
+
+  private RequestException recordConflict(ErrorCode code, String message) {
+    var refusal = new RequestException(code, message);
+    conflict = Optional.of(refusal.getFailure());
+    return refusal;
   }
 }

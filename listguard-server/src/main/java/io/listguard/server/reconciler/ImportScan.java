@@ -10,7 +10,6 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.ImportTask;
-import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Instant;
@@ -225,10 +224,8 @@ final class ImportScan {
   }
 
   private void adoptMarker(Transaction transaction, ObjectSummary marker) {
-    RowAddress owned = context.schema().locateOwned(marker.key());
-    owned.requireAbsent(transaction);
-    owned.putEmpty(transaction);
-    Schema.locateMarker(task.getDirectoryId(), marker.key())
-        .put(transaction, Marker.newBuilder().setEtag(marker.etag()).setAdopted(true).build());
+    context.schema().locateOwned(marker.key()).requireAbsent(transaction);
+    MarkerKeeper.adoptMarker(
+        transaction, context.schema(), task.getDirectoryId(), marker.key(), marker.etag());
   }
 }

@@ -44,6 +44,13 @@ final class MarkerKeeper {
             prefix, prefix.substring(0, prefix.length() - 1) + DirectoryMarkers.LEGACY_SUFFIX);
   }
 
+  static void adoptMarker(
+      Transaction transaction, Schema schema, long directoryId, String key, String etag) {
+    schema.locateOwned(key).putEmpty(transaction);
+    Schema.locateMarker(directoryId, key)
+        .put(transaction, Marker.newBuilder().setEtag(etag).setAdopted(true).build());
+  }
+
   static void releaseMarker(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
     marker.delete(transaction);
     recorder.releaseObjects(

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a copy or a batch delete into store requests. */
 record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBytes) {
   /** The name of the user metadata that holds the id of the claim that wrote the object. */
-  private static final String STAMP_NAME = "listguard-claim";
+  static final String STAMP_NAME = "listguard-claim";
 
   private static final int MAX_CONCURRENT_PARTS = 16;
   private static final int MAX_DELETE_RETRIES = 4;

@@ -15,6 +15,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
@@ -139,7 +140,7 @@ public final class Reconciler implements AutoCloseable {
                 WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
                 WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
-    runPeriodically(shortInterval, ownership::tryConfirm);
+    runPeriodically(shortInterval, ownership::refreshState);
     runPeriodically(shortInterval, directoryScanner::startScans);
     startStaggeredScans(fileHandlers);
     int sweepingPartition = context.index().getPartitionCount() - 1;
@@ -177,13 +178,17 @@ public final class Reconciler implements AutoCloseable {
     return ownership.isConfirmed() && !closed.isDone() && isLeader.test(partition);
   }
 
-  /** Throws {@code PRECONDITION_FAILED} if another cluster is known to guard the bucket. */
+  public BackupSupport getBackupSupport() {
+    return new BackupSupport(context, ownership);
+  }
+
+  /** Throws if another cluster is known to guard the bucket, or a restore is unfinished. */
   public void checkBucketOwnership() {
     ownership
         .getConflict()
         .ifPresent(
-            message -> {
-              throw new RequestException(ErrorCode.PRECONDITION_FAILED, message);
+            failure -> {
+              throw new RequestException(failure);
             });
   }
 
@@ -195,7 +200,7 @@ public final class Reconciler implements AutoCloseable {
   /** Adds this node's share of the backlog, and its warnings. */
   public void fillStatus(NodeStatus.Builder status) {
     context.monitor().fillStatus(status);
-    ownership.getConflict().ifPresent(status::addWarnings);
+    ownership.getConflict().map(Failure::getMessage).ifPresent(status::addWarnings);
   }
 
   /** Every request is idempotent. The future fails with a {@link RequestException}. */

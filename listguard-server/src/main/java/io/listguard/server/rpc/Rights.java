@@ -69,7 +69,7 @@ public final class Rights {
             case UPLOAD_LEASE -> Right.RIGHT_WRITE;
             default -> Right.RIGHT_ADMIN;
           };
-      case BODY_NOT_SET -> Right.RIGHT_ADMIN;
+      case BACKUP, BODY_NOT_SET -> Right.RIGHT_ADMIN;
     };
   }
 
@@ -93,7 +93,7 @@ public final class Rights {
                 case START_IMPORT -> request.getOverlay().getStartImport();
                 default -> "/";
               });
-      case ADMIN, BODY_NOT_SET -> Stream.of("/");
+      case ADMIN, BACKUP, BODY_NOT_SET -> Stream.of("/");
     };
   }
 

@@ -23,6 +23,14 @@ public final class TokenSigner {
   /** The principal of the token that is issued when a cluster is set up. */
   public static final Principal INITIAL_ADMIN = createAdmin("initial-admin").build();
 
+  /** The principal of the token that gateways get when a cluster is set up. */
+  public static final Principal GATEWAY =
+      Principal.newBuilder()
+          .setTokenId("gateway")
+          .setName("gateway")
+          .addGrants(Grant.newBuilder().setRight(Right.RIGHT_WRITE).setPath("/"))
+          .build();
+
   public static final Principal INDEX_NODE = createAdmin("index-node").setIndexNode(true).build();
 
   private static final String PREFIX = "lg1_";
@@ -40,6 +48,11 @@ public final class TokenSigner {
         .setTokenId(name)
         .setName(name)
         .addGrants(Grant.newBuilder().setRight(Right.RIGHT_ADMIN).setPath("/"));
+  }
+
+  /** Identifies the secret. It is a hash of a signature, so no token can be built from it. */
+  public String getFingerprint() {
+    return Hashing.sha256().hashBytes(hmac.hashBytes(new byte[0]).asBytes()).toString();
   }
 
   public String createToken(Principal principal) {

@@ -35,6 +35,10 @@ public enum Table {
   PARENT_LINK(25),
   /** Partition 0: one TokenList. */
   TOKENS(26),
+  /** Partition 0: exists from before the cluster writes its ownership object. */
+  OWNERSHIP_INTENT(60),
+  /** Partition 0: the id of the backup that is being restored. */
+  RESTORE(61),
 
   /** (parent prefix, name) of each object that belongs to an entry, marker, release or claim. */
   OWNED_OBJECT(32),

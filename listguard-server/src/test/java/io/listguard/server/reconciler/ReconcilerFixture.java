@@ -49,9 +49,11 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
       implements NamespaceProvider {}
 
   final TestBucket bucket;
-  final SimulatedCluster<Services> cluster;
+  SimulatedCluster<Services> cluster;
+  private final Settings settings;
+  private final int splitThreshold;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
-  private final ReconcilerConfig config;
+  private long incarnation = INCARNATION;
 
   ReconcilerFixture(
       long seed,
@@ -62,12 +64,28 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
     bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
     initializer.accept(bucket);
     world.runFor(LAG);
-    config =
-        ReconcilerConfig.from(Settings.of("test", settings), INCARNATION, LAG, LONGEST_REQUEST);
-    cluster = new SimulatedCluster<>(world, splitThreshold, this::createServices);
+    this.settings = Settings.of("test", settings);
+    this.splitThreshold = splitThreshold;
+    startEmptyCluster(INCARNATION);
   }
 
-  private Services createServices(Scheduler scheduler, TransactionService transactions) {
+  /** Later calls go to the new cluster. The previous one keeps running. */
+  void startEmptyCluster(long newIncarnation) {
+    incarnation = newIncarnation;
+    var config = ReconcilerConfig.from(settings, incarnation, LAG, LONGEST_REQUEST);
+    cluster =
+        new SimulatedCluster<>(
+            world,
+            splitThreshold,
+            (scheduler, transactions) -> createServices(scheduler, transactions, config));
+  }
+
+  void killCluster() {
+    SimulatedCluster.NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).process().kill());
+  }
+
+  private Services createServices(
+      Scheduler scheduler, TransactionService transactions, ReconcilerConfig config) {
     ObjectStore store =
         new RetryingObjectStore(bucket.connect(scheduler), scheduler, Duration.ofSeconds(5));
     var listener = new ReconcilerListener(scheduler, transactions.getIndex(), config);
@@ -176,7 +194,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   void assertConvergesTo(Map<String, String> expected) {
     assertThat(awaitIdle("/")).isEmpty();
     Map<String, String> contents = new TreeMap<>(bucket.getContents());
-    assertThat(contents.remove(BucketOwnership.PREFIX + INCARNATION)).isEmpty();
+    assertThat(contents.remove(BucketOwnership.PREFIX + incarnation)).isEmpty();
     assertThat(contents).isEqualTo(expected);
     assertThat(cluster.countRows(Table.TOMBSTONE)).isZero();
     assertThat(cluster.countRows(Table.OWNED_OBJECT)).isLessThanOrEqualTo(expected.size());

@@ -1,0 +1,122 @@
+package io.listguard.server.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.namespace.StoreView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** The settled bucket, and those of its objects that no restored entry refers to yet. */
+final class BucketContents {
+  /**
+   * One level of a prefix.
+   *
+   * @param objects by name, without markers
+   * @param legacyMarkers by the name of their directory
+   */
+  record Level(
+      Map<String, ObjectSummary> objects,
+      Set<String> directoryNames,
+      Map<String, ObjectSummary> legacyMarkers,
+      Optional<ObjectSummary> marker) {}
+
+  private final BackupConnection connection;
+  private final BackupHeader header;
+  private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
+  private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
+
+  BucketContents(BackupConnection connection, BackupHeader header) {
+    this.connection = connection;
+    this.header = header;
+  }
+
+  boolean isWrittenAfterBackup(ObjectSummary object) {
+    return object.lastModified().getEpochSecond()
+        > header.getCutoffsByKeyOrDefault(object.key(), header.getCutoffEpochSecond());
+  }
+
+  List<ObjectSummary> listObjects(String prefix) throws IOException {
+    return listAllPages(ListRequest.ofPrefix(prefix)).objects();
+  }
+
+  Level listLevel(String prefix) throws IOException {
+    ListPage listing = listAllPages(ListRequest.ofDirectory(prefix));
+    Map<String, ObjectSummary> objects = new HashMap<>();
+    listing
+        .objects()
+        .forEach(object -> objects.put(object.key().substring(prefix.length()), object));
+    Map<String, Entry> children = StoreView.getChildren(prefix, listing);
+    Set<String> directoryNames =
+        new HashSet<>(Maps.filterValues(children, Entry::hasDirectory).keySet());
+    Map<String, ObjectSummary> legacyMarkers = new HashMap<>();
+    for (String name : directoryNames) {
+      legacyMarkers.computeIfAbsent(
+          name, unused -> objects.remove(name + DirectoryMarkers.LEGACY_SUFFIX));
+    }
+    Optional<ObjectSummary> marker = Optional.ofNullable(objects.get(""));
+    objects.keySet().retainAll(children.keySet());
+    return new Level(objects, directoryNames, legacyMarkers, marker);
+  }
+
+  private ListPage listAllPages(ListRequest request) throws IOException {
+    var all = new ListPage(new ArrayList<>(), new ArrayList<>(), null);
+    if (Utf8.encodedLength(request.prefix()) <= ObjectStore.MAX_KEY_BYTES) {
+      connection.callStore(
+          store ->
+              ListPages.visit(
+                  store::listObjects,
+                  request,
+                  page -> {
+                    all.objects().addAll(page.objects());
+                    all.commonPrefixes().addAll(page.commonPrefixes());
+                    return completedFuture(true);
+                  }));
+    }
+    return all;
+  }
+
+  void addUnreferenced(ObjectSummary object) {
+    unreferenced.put(object.key(), object);
+  }
+
+  @Nullable ObjectSummary findUnreferenced(String key) {
+    return unreferenced.get(key);
+  }
+
+  void markReferenced(String key) {
+    unreferenced.remove(key);
+  }
+
+  Collection<ObjectSummary> getUnreferenced() {
+    return unreferenced.values();
+  }
+
+  /** Records that a file with another natural key has its bytes at {@code key} in the backup. */
+  void addSourceKey(String key) {
+    sourceKeys.add(key);
+  }
+
+  boolean isSourceKey(String key) {
+    return sourceKeys.contains(key);
+  }
+}

@@ -1,0 +1,319 @@
+package io.listguard.server.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.BackupPage;
+import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each name of one directory from the backup and the bucket. Every directory finishes a
+ * step before any starts the next, in the order of the methods here.
+ *
+ * <p>Invariant: a restored file refers to an object that the bucket has now, with the ETag that it
+ * has now, and no other file refers to that object. A name that the backup hides gets an entry only
+ * for an object that was written after the backup.
+ */
+final class DirectoryRestore {
+  /** What the backup and the bucket have at one name, apart from a directory. */
+  private record Candidates(String name, @Nullable Entry file, @Nullable ObjectSummary object) {}
+
+  private final RestoredDirectory target;
+  private final BucketContents bucket;
+  private final Consumer<Difference> report;
+  private final String backingPrefix;
+  private final boolean inBackup;
+  private final Map<String, DirectoryRestore> subdirectories = new TreeMap<>();
+  private final Map<String, Entry> files = new TreeMap<>();
+  private final Set<String> tombstones = new TreeSet<>();
+  private final List<ObjectSummary> markers = new ArrayList<>();
+  private final List<Candidates> displaced = new ArrayList<>();
+  private final List<Candidates> withoutObject = new ArrayList<>();
+  private final List<Candidates> atSubdirectories = new ArrayList<>();
+  private boolean mergedInBackup;
+  private boolean emptyInBackup;
+  private boolean inBucket;
+
+  DirectoryRestore(
+      RestoredDirectory target, Entry entry, BucketContents bucket, Consumer<Difference> report) {
+    this.target = target;
+    this.bucket = bucket;
+    this.report = report;
+    backingPrefix = entry.getDirectory().getBackingPrefix();
+    inBackup = entry.hasDirectory();
+    // It has no pages if it existed only in the store.
+    mergedInBackup = inBackup;
+  }
+
+  /** Passes each subdirectory on {@code page} to {@code visitor}, with its id in the backup. */
+  void addPage(BackupPage page, BiConsumer<Long, DirectoryRestore> visitor) {
+    mergedInBackup = page.getMerged();
+    for (BackupSlot slot : page.getSlotsList()) {
+      Entry entry = slot.getEntry();
+      if (entry.hasDirectory()) {
+        visitor.accept(
+            entry.getDirectory().getDirectoryId(), addSubdirectory(slot.getName(), entry));
+      } else if (entry.hasFile()) {
+        files.put(slot.getName(), entry);
+      } else {
+        tombstones.add(slot.getName());
+      }
+    }
+  }
+
+  private DirectoryRestore addSubdirectory(String name, Entry entry) {
+    var subdirectory =
+        new DirectoryRestore(target.resolveChild(name, entry), entry, bucket, report);
+    subdirectories.put(name, subdirectory);
+    return subdirectory;
+  }
+
+  Collection<DirectoryRestore> getSubdirectories() {
+    return subdirectories.values();
+  }
+
+  private boolean hasSlot(String name) {
+    return files.containsKey(name) || subdirectories.containsKey(name) || tombstones.contains(name);
+  }
+
+  private boolean staysMerged() {
+    return mergedInBackup && target.isBacked();
+  }
+
+  /**
+   * Lists the directory's prefix, and decides the names that depend on no other directory. Returns
+   * the subdirectories that have no pages in the backup.
+   */
+  List<DirectoryRestore> compareWithBucket() throws IOException {
+    List<DirectoryRestore> discovered = new ArrayList<>();
+    boolean hadMarker = mergedInBackup && !staysMerged() && addBackingLevel(discovered);
+    emptyInBackup =
+        inBackup
+            && files.isEmpty()
+            && subdirectories.isEmpty()
+            && (!mergedInBackup || hadMarker || !tombstones.isEmpty());
+
+    BucketContents.Level level = bucket.listLevel(target.getPrefix());
+    level.marker().ifPresent(markers::add);
+    if (markers.stream().anyMatch(marker -> inBackup || bucket.isWrittenAfterBackup(marker))) {
+      target.createIfAbsent();
+    }
+    Set<String> names = new TreeSet<>(files.keySet());
+    List.of(subdirectories.keySet(), level.objects().keySet(), level.directoryNames())
+        .forEach(names::addAll);
+    for (String name : names) {
+      ObjectSummary object = level.objects().get(name);
+      if (staysMerged() && !hasSlot(name)) {
+        target.createIfAbsent();
+        if (object != null && bucket.isWrittenAfterBackup(object)) {
+          reportDifference(Difference.Kind.ADDED, name, object.key());
+        }
+        continue;
+      }
+      if (level.directoryNames().contains(name)) {
+        if (!subdirectories.containsKey(name)) {
+          discovered.add(addSubdirectory(name, Entry.getDefaultInstance()));
+        }
+        DirectoryRestore subdirectory = requireNonNull(subdirectories.get(name));
+        subdirectory.inBucket = true;
+        Optional.ofNullable(level.legacyMarkers().get(name)).ifPresent(subdirectory.markers::add);
+      }
+      decideOrDefer(new Candidates(name, files.get(name), object));
+    }
+    files.clear();
+    tombstones.clear();
+    target.flushSlots();
+    return discovered;
+  }
+
+  /**
+   * Adds the children that the backing prefix gave a merged directory at the time of the backup.
+   * Returns whether that prefix had a marker.
+   */
+  private boolean addBackingLevel(List<DirectoryRestore> discovered) throws IOException {
+    BucketContents.Level level = bucket.listLevel(backingPrefix);
+    for (String name : level.directoryNames()) {
+      if (!hasSlot(name)) {
+        discovered.add(addSubdirectory(name, StoreView.toDirectory(backingPrefix + name)));
+      }
+    }
+    level
+        .objects()
+        .forEach(
+            (name, object) -> {
+              if (!hasSlot(name) && !bucket.isWrittenAfterBackup(object)) {
+                files.put(name, StoreView.toFile(object, ObjectMetadata.EMPTY));
+              }
+            });
+    return level.marker().filter(marker -> !bucket.isWrittenAfterBackup(marker)).isPresent();
+  }
+
+  private void decideOrDefer(Candidates candidates) throws IOException {
+    Entry file = candidates.file();
+    ObjectSummary object = candidates.object();
+    boolean isDisplaced =
+        file != null
+            && !file.getFile().getObjectKey().equals(target.getPrefix() + candidates.name());
+    if (file != null && isDisplaced) {
+      bucket.addSourceKey(file.getFile().getObjectKey());
+    }
+    if (object != null && !bucket.isWrittenAfterBackup(object)) {
+      bucket.addUnreferenced(object);
+    }
+    DirectoryRestore subdirectory = subdirectories.get(candidates.name());
+    if (subdirectory != null) {
+      atSubdirectories.add(candidates);
+      if (object != null && bucket.isWrittenAfterBackup(object)) {
+        target.createIfAbsent();
+        subdirectory.target.recordRemoval();
+      }
+    } else if (file != null && object == null && file.getFile().getObjectKey().isEmpty()) {
+      withoutObject.add(candidates);
+    } else if (isDisplaced) {
+      displaced.add(candidates);
+    } else {
+      restoreName(candidates, /* hasPrefix= */ false);
+    }
+  }
+
+  /** Decides the files that were waiting for their copy, whose source may be under any prefix. */
+  void restoreDisplacedFiles() throws IOException {
+    for (Candidates candidates : displaced) {
+      restoreName(candidates, /* hasPrefix= */ false);
+    }
+  }
+
+  /**
+   * An empty file or directory may have had no object yet, so the bucket cannot show its removal.
+   * It counts as removed if every other file of a directory above it was.
+   */
+  void dropEmptyEntriesIfRemoved() {
+    if (target.isRemoved()) {
+      withoutObject.forEach(file -> reportDifference(Difference.Kind.REMOVED, file.name(), ""));
+      withoutObject.clear();
+      emptyInBackup = false;
+    }
+  }
+
+  /** Decides the remaining names. The subdirectories must have finished this step. */
+  void finishDirectory() throws IOException {
+    for (Candidates candidates : withoutObject) {
+      restoreName(candidates, /* hasPrefix= */ false);
+    }
+    for (Candidates candidates : atSubdirectories) {
+      DirectoryRestore subdirectory = requireNonNull(subdirectories.get(candidates.name()));
+      if (subdirectory.target.isCreated()) {
+        Optional.ofNullable(candidates.object()).ifPresent(bucket::addUnreferenced);
+        Optional.ofNullable(candidates.file())
+            .ifPresent(file -> reportRemoval(candidates.name(), file));
+      } else {
+        restoreName(candidates, subdirectory.inBucket);
+      }
+    }
+    if (emptyInBackup) {
+      target.createIfAbsent();
+    }
+    if (target.isCreated() != inBackup) {
+      reportDifference(inBackup ? Difference.Kind.REMOVED : Difference.Kind.ADDED, "", "");
+    }
+    if (!target.isCreated()) {
+      markers.forEach(bucket::addUnreferenced);
+      return;
+    }
+    target.flushSlots();
+    for (ObjectSummary marker : markers) {
+      target.adoptMarker(marker);
+    }
+    if (target.isBacked() && !mergedInBackup) {
+      target.markImported();
+    }
+  }
+
+  private void restoreName(Candidates candidates, boolean hasPrefix) throws IOException {
+    Entry file = candidates.file();
+    Entry restored = chooseEntry(file, candidates.object());
+    if (restored != null) {
+      String objectKey = restored.getFile().getObjectKey();
+      bucket.markReferenced(objectKey);
+      if (file == null || !file.getFile().getEtag().equals(restored.getFile().getEtag())) {
+        reportDifference(
+            file == null ? Difference.Kind.ADDED : Difference.Kind.REPLACED,
+            candidates.name(),
+            objectKey);
+      }
+    } else if (file != null) {
+      reportRemoval(candidates.name(), file);
+    }
+    if (restored != null || (staysMerged() && (hasPrefix || candidates.object() != null))) {
+      target.addSlot(candidates.name(), restored);
+    }
+  }
+
+  /** {@code object} is at the natural key of {@code file}. */
+  private @Nullable Entry chooseEntry(@Nullable Entry file, @Nullable ObjectSummary object) {
+    if (object != null && bucket.isWrittenAfterBackup(object)) {
+      return switchToObject(file, object);
+    }
+    if (file == null) {
+      return null;
+    }
+    FileEntry backedUp = file.getFile();
+    ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
+    boolean readable =
+        backedUp.getObjectKey().isEmpty() || (source != null && hasContent(source, backedUp));
+    if (object != null && object.key().equals(backedUp.getObjectKey())) {
+      return switchToObject(file, object);
+    }
+    // The copy may have been made before the backup. One made in parts has another ETag.
+    if (object != null
+        && !bucket.isSourceKey(object.key())
+        && (hasContent(object, backedUp) || (!readable && object.size() == backedUp.getLength()))) {
+      return switchToObject(file, object);
+    }
+    return readable ? file : null;
+  }
+
+  private static boolean hasContent(ObjectSummary object, FileEntry file) {
+    return object.etag().equals(file.getEtag())
+        || object.etag().equals(file.getObjectEtag())
+        || (object.size() == 0 && file.getLength() == 0);
+  }
+
+  /** Keeps the attributes of {@code file} if {@code object} has its content. */
+  private static Entry switchToObject(@Nullable Entry file, ObjectSummary object) {
+    if (file == null || !hasContent(object, file.getFile())) {
+      return StoreView.toFile(object, ObjectMetadata.EMPTY);
+    }
+    Entry.Builder switched = file.toBuilder();
+    switched
+        .getFileBuilder()
+        .setObjectKey(object.key())
+        .setObjectEtag(object.etag().equals(file.getFile().getEtag()) ? "" : object.etag());
+    return switched.build();
+  }
+
+  private void reportRemoval(String name, Entry file) {
+    target.recordRemoval();
+    reportDifference(Difference.Kind.REMOVED, name, file.getFile().getObjectKey());
+  }
+
+  private void reportDifference(Difference.Kind kind, String name, String objectKey) {
+    report.accept(new Difference(kind, "/" + target.getPrefix() + name, objectKey));
+  }
+}

@@ -1,0 +1,194 @@
+package io.listguard.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import io.listguard.common.Units;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.Takeover;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.BackupSupport;
+import io.listguard.server.transaction.DirectoryIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Fills a new cluster's index from a backup and from what the bucket holds now. It can be repeated
+ * after an interruption, and the cluster serves no client until it has finished.
+ *
+ * <p>Invariant: no pending delete, copy or claim of the old cluster is restored. An object that no
+ * restored file refers to either gets an entry in lost+found or stays unowned at its key, and the
+ * reconciler neither deletes nor overwrites an unowned object.
+ */
+public final class Restore {
+  private static final int DIRECTORIES_PER_PROGRESS_REPORT = 1000;
+  private static final int MAX_ORPHAN_NAME_CODE_POINTS = 200;
+
+  private interface Step {
+    void run(DirectoryRestore directory) throws IOException;
+  }
+
+  private final BackupConnection connection;
+  private final BackupHeader header;
+  private final Consumer<Difference> report;
+  private final BucketContents bucket;
+  private final RestoredDirectory rootTarget;
+  private final DirectoryRestore root;
+  private final TaskRunner tasks;
+  private final AtomicLong directoryCount = new AtomicLong();
+
+  private Restore(BackupConnection connection, BackupHeader header, Consumer<Difference> report) {
+    this.connection = connection;
+    this.header = header;
+    this.report = report;
+    bucket = new BucketContents(connection, header);
+    rootTarget = RestoredDirectory.openRoot(connection);
+    root = new DirectoryRestore(rootTarget, IndexedDirectory.ROOT.entry(), bucket, report);
+    tasks = new TaskRunner(connection.getExecutor());
+  }
+
+  /** Changes nothing if {@code file} is damaged. {@code report} must be thread-safe. */
+  public static void restoreBackup(
+      BackupConnection connection, Path file, Consumer<Difference> report) throws IOException {
+    var restore = new Restore(connection, BackupReader.verifyFile(file), report);
+    String clusterId = restore.takeOverBucket();
+    restore.comparePages(file);
+    restore.finishRestore(clusterId);
+  }
+
+  /** Leaves the root merged with the bucket, and gives the staging objects entries. */
+  public static void recoverFromBucket(BackupConnection connection, Consumer<Difference> report)
+      throws IOException {
+    var header = BackupHeader.newBuilder().setCutoffEpochSecond(Long.MAX_VALUE).build();
+    var restore = new Restore(connection, header, report);
+    restore.finishRestore(restore.takeOverBucket());
+  }
+
+  /** Returns the new cluster's id, once the bucket no longer changes. */
+  private String takeOverBucket() throws IOException {
+    String backupId = header.getIncarnation() + "-" + header.getTimestamp();
+    Takeover takeover =
+        connection.sendRequest(BackupRequest.newBuilder().setBeginRestore(backupId)).getTakeover();
+    connection.sendRequest(BackupRequest.newBuilder().setRestoreTokens(header.getTokens()));
+    Duration delay = Duration.ofMillis(takeover.getDelayMillis());
+    connection.reportProgress(
+        "Took the bucket over. Waiting "
+            + Units.formatDuration(delay)
+            + " for the last requests of the old cluster");
+    connection.sleep(delay);
+    List<String> ownerKeys =
+        Lists.transform(bucket.listObjects(BackupSupport.OWNERSHIP_PREFIX), ObjectSummary::key);
+    if (!ownerKeys.equals(List.of(takeover.getOwnershipKey()))) {
+      throw new IOException(
+          "Expected the ownership object '%s', but found %s. Check that LISTGUARD_BUCKET is the cluster's bucket and that no other restore runs, then try again"
+              .formatted(takeover.getOwnershipKey(), ownerKeys));
+    }
+    return takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+  }
+
+  private void comparePages(Path file) throws IOException {
+    Map<Long, DirectoryRestore> incomplete = new HashMap<>(Map.of(DirectoryIds.ROOT, root));
+    BackupReader.readFile(
+        file,
+        page -> {
+          DirectoryRestore directory = incomplete.get(page.getDirectoryId());
+          if (directory == null) {
+            throw new IOException(file + " has no entry for directory " + page.getDirectoryId());
+          }
+          directory.addPage(page, incomplete::put);
+          if (!page.hasNextRequest()) {
+            incomplete.remove(page.getDirectoryId());
+            tasks.startTask(createComparison(directory));
+          }
+        });
+    tasks.awaitTasks();
+    if (!incomplete.isEmpty()) {
+      throw new IOException(file + " lacks pages of " + incomplete.size() + " directories");
+    }
+  }
+
+  private TaskRunner.Task createComparison(DirectoryRestore directory) {
+    return () -> {
+      List<DirectoryRestore> discovered = directory.compareWithBucket();
+      long count = directoryCount.incrementAndGet();
+      if (count % DIRECTORIES_PER_PROGRESS_REPORT == 0) {
+        connection.reportProgress("Compared " + count + " directories with the bucket");
+      }
+      return discovered.stream().map(this::createComparison).toList();
+    };
+  }
+
+  private void finishRestore(String clusterId) throws IOException {
+    bucket.listObjects(BackupSupport.STAGING_PREFIX).forEach(bucket::addUnreferenced);
+    runBottomUp(List.of(root), DirectoryRestore::restoreDisplacedFiles);
+    runBottomUp(List.of(root), DirectoryRestore::dropEmptyEntriesIfRemoved);
+    runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
+
+    RestoredDirectory lostAndFound =
+        rootTarget.resolveChild("lost+found-" + clusterId, Entry.getDefaultInstance());
+    for (ObjectSummary object : bucket.getUnreferenced()) {
+      tasks.startTask(
+          () -> {
+            keepUnreferenced(object.key(), lostAndFound);
+            return List.of();
+          });
+    }
+    tasks.awaitTasks();
+    lostAndFound.flushSlots();
+    connection.sendRequest(BackupRequest.newBuilder().setFinishRestore(true));
+  }
+
+  private void runBottomUp(List<DirectoryRestore> level, Step step) throws IOException {
+    if (level.isEmpty()) {
+      return;
+    }
+    runBottomUp(
+        level.stream().flatMap(directory -> directory.getSubdirectories().stream()).toList(), step);
+    for (DirectoryRestore directory : level) {
+      tasks.startTask(
+          () -> {
+            step.run(directory);
+            return List.of();
+          });
+    }
+    tasks.awaitTasks();
+  }
+
+  private void keepUnreferenced(String key, RestoredDirectory lostAndFound) throws IOException {
+    ObjectHead head = connection.callStore(store -> store.headObject(key));
+    if (!BackupSupport.isWrittenByListGuard(head)) {
+      report.accept(new Difference(Difference.Kind.HIDDEN, "/" + key, key));
+      return;
+    }
+    String name = createOrphanName(key);
+    boolean isMarker = key.endsWith("/");
+    if (isMarker) {
+      lostAndFound.resolveChild(name, Entry.getDefaultInstance()).adoptMarker(head.summary());
+    } else {
+      lostAndFound.addSlot(name, StoreView.toFile(head.summary(), head.metadata()));
+    }
+    String path = "/" + lostAndFound.getPrefix() + name + (isMarker ? "/" : "");
+    report.accept(new Difference(Difference.Kind.ORPHANED, path, key));
+  }
+
+  /** Returns a hash of {@code key} and the end of {@code key}, so that every attempt agrees. */
+  private static String createOrphanName(String key) {
+    int keptCount = Math.min(key.codePointCount(0, key.length()), MAX_ORPHAN_NAME_CODE_POINTS);
+    String suffix = key.substring(key.offsetByCodePoints(key.length(), -keptCount));
+    return Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 16)
+        + "-"
+        + suffix.replace('/', '_');
+  }
+}

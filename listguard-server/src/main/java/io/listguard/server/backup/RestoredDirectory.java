@@ -1,0 +1,127 @@
+package io.listguard.server.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.RestoredPage;
+import io.listguard.server.transaction.DirectoryIds;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A directory of the new index. It is created, with its ancestors, when it is first written to. */
+final class RestoredDirectory {
+  private static final int MAX_PAGE_SLOTS = 1024;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private final BackupConnection connection;
+  private final @Nullable RestoredDirectory parent;
+  private final String name;
+  private final String prefix;
+  private final long modificationTimeMillis;
+  private final boolean backed;
+  private final RestoredPage.Builder page = RestoredPage.newBuilder();
+  private int pageBytes;
+  private volatile long id;
+  private volatile boolean changed;
+
+  private RestoredDirectory(
+      BackupConnection connection, @Nullable RestoredDirectory parent, String name, Entry entry) {
+    this.connection = connection;
+    this.parent = parent;
+    this.name = name;
+    modificationTimeMillis = entry.getModificationTimeMillis();
+    prefix = parent == null ? "" : parent.prefix + name + "/";
+    id = parent == null ? DirectoryIds.ROOT : 0;
+    // Any other directory would need a hold to keep its backing prefix.
+    backed =
+        parent == null || (parent.backed && entry.getDirectory().getBackingPrefix().equals(prefix));
+  }
+
+  static RestoredDirectory openRoot(BackupConnection connection) {
+    return new RestoredDirectory(connection, null, "", Entry.getDefaultInstance());
+  }
+
+  RestoredDirectory resolveChild(String childName, Entry entry) {
+    return new RestoredDirectory(connection, this, childName, entry);
+  }
+
+  String getPrefix() {
+    return prefix;
+  }
+
+  /** Returns whether the directory is merged with its own prefix unless it is marked imported. */
+  boolean isBacked() {
+    return backed;
+  }
+
+  boolean isCreated() {
+    return id != 0;
+  }
+
+  /** Records that the bucket has lost something that the backup has at or under this directory. */
+  void recordRemoval() {
+    changed = true;
+    if (parent != null) {
+      parent.recordRemoval();
+    }
+  }
+
+  /** Returns whether this directory or an ancestor has lost something and has kept nothing. */
+  boolean isRemoved() {
+    return !isCreated() && (changed || requireNonNull(parent).isRemoved());
+  }
+
+  synchronized void createIfAbsent() throws IOException {
+    if (!isCreated()) {
+      var creation = RestoredPage.newBuilder();
+      creation
+          .addSlotsBuilder()
+          .setName(name)
+          .getEntryBuilder()
+          .setModificationTimeMillis(modificationTimeMillis)
+          .getDirectoryBuilder()
+          .setBackingPrefix(backed ? prefix : "");
+      id = requireNonNull(parent).sendPage(creation);
+    }
+  }
+
+  /** Buffers a file, or a tombstone if {@code entry} is null, until {@link #flushSlots}. */
+  synchronized void addSlot(String slotName, @Nullable Entry entry) throws IOException {
+    createIfAbsent();
+    BackupSlot.Builder slot = BackupSlot.newBuilder().setName(slotName);
+    BackupSlot built = (entry == null ? slot : slot.setEntry(entry)).build();
+    pageBytes += built.getSerializedSize();
+    if (page.addSlots(built).getSlotsCount() == MAX_PAGE_SLOTS || pageBytes >= MAX_PAGE_BYTES) {
+      flushSlots();
+    }
+  }
+
+  synchronized void flushSlots() throws IOException {
+    if (page.getSlotsCount() > 0) {
+      sendPage(page);
+      page.clear();
+      pageBytes = 0;
+    }
+  }
+
+  void adoptMarker(ObjectSummary marker) throws IOException {
+    sendPage(RestoredPage.newBuilder().putMarkerEtagsByKey(marker.key(), marker.etag()));
+  }
+
+  void markImported() throws IOException {
+    sendPage(RestoredPage.newBuilder().setMarkImported(true));
+  }
+
+  @CanIgnoreReturnValue
+  private long sendPage(RestoredPage.Builder contents) throws IOException {
+    createIfAbsent();
+    contents.setDirectoryId(id).setPrefix(prefix);
+    return connection
+        .sendRequest(BackupRequest.newBuilder().setWritePage(contents))
+        .getDirectoryId();
+  }
+}

@@ -1,0 +1,178 @@
+package io.listguard.server.reconciler;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.RestoredPage;
+import io.listguard.protocol.wire.Takeover;
+import io.listguard.server.namespace.NamespaceChange;
+import io.listguard.server.namespace.PathResolver;
+import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.NamedSlot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The steps of a backup and of a restore that depend on the reconciler's rows. */
+public final class BackupSupport {
+  public static final String OWNERSHIP_PREFIX = BucketOwnership.PREFIX;
+  public static final String STAGING_PREFIX = StagingKeys.PREFIX;
+
+  private final ReconcilerContext context;
+  private final BucketOwnership ownership;
+
+  BackupSupport(ReconcilerContext context, BucketOwnership ownership) {
+    this.context = context;
+    this.ownership = ownership;
+  }
+
+  /** Returns whether a client or a reconciler wrote the object, and not another producer. */
+  public static boolean isWrittenByListGuard(ObjectHead head) {
+    return StagingKeys.isStagingKey(head.summary().key())
+        || head.metadata().userMetadata().containsKey(ObjectWriter.STAMP_NAME);
+  }
+
+  /** Sets the cutoffs of {@code header}, whose timestamp was taken before this call. */
+  public CompletableFuture<Void> addCutoffs(BackupHeader.Builder header) {
+    long marginSeconds = context.config().clockMargin().toSeconds() + 1;
+    long requestSeconds = context.config().longestRequest().toSeconds() + marginSeconds;
+    return context
+        .store()
+        .readClock()
+        .thenAccept(now -> header.setCutoffEpochSecond(now.getEpochSecond() + marginSeconds))
+        .thenCompose(
+            unused ->
+                context
+                    .rows()
+                    .scanRows(
+                        context.schema().getPartitions(),
+                        Table.CLAIM.newKey(),
+                        rows -> {
+                          for (StoredRow row : rows) {
+                            long cutoff =
+                                row.parse(Claim.parser()).getDeadlineEpochSecond() + requestSeconds;
+                            if (cutoff > header.getCutoffEpochSecond()) {
+                              ClaimRows.parseClaims(row)
+                                  .keySet()
+                                  .forEach(key -> header.putCutoffsByKey(key, cutoff));
+                            }
+                          }
+                          return completedFuture(true);
+                        }));
+  }
+
+  public CompletableFuture<Takeover> beginRestore(String backupId) {
+    return ownership.beginRestore(backupId);
+  }
+
+  public CompletableFuture<Long> finishRestore() {
+    return ownership.finishRestore();
+  }
+
+  /**
+   * Writes the slots that no earlier attempt wrote, and returns the id of the subdirectory or 0.
+   */
+  public CompletableFuture<Long> writePage(RestoredPage page) {
+    List<String> names = Lists.transform(page.getSlotsList(), BackupSlot::getName);
+    long directoryCount =
+        page.getSlotsList().stream().filter(slot -> slot.getEntry().hasDirectory()).count();
+    if (directoryCount > 1 || !names.stream().allMatch(NamespacePath::isValidName)) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "slots must have valid names and at most one directory");
+    }
+    Index index = context.index();
+    return ownership
+        .requireUnfinishedRestore()
+        .thenCompose(unused -> index.takeTimestamp())
+        .thenCompose(now -> index.getDirectories().getSlots(page.getDirectoryId(), names, now, now))
+        .thenCompose(
+            read ->
+                index
+                    .allocateNumbers((int) directoryCount)
+                    .thenComposeAsync(
+                        number -> commitPage(page, read, number), context.scheduler()));
+  }
+
+  private CompletableFuture<Long> commitPage(
+      RestoredPage page, DirectoryRead current, long directoryNumber) {
+    Transaction transaction = context.index().beginTransaction();
+    Map<String, BackupSlot> slots = Maps.uniqueIndex(page.getSlotsList(), BackupSlot::getName);
+    long subdirectoryId = 0;
+    for (NamedSlot existing : current.slots()) {
+      BackupSlot restored = requireNonNull(slots.get(existing.getName()));
+      var key = new SlotKey(page.getDirectoryId(), existing.getName());
+      transaction.requireVersion(key, existing.getSlot().getVersion());
+      Entry entry =
+          existing.getSlot().getVersion() == 0
+              ? writeSlot(transaction, key, restored.getEntry(), directoryNumber)
+              : existing.getSlot().getEntry();
+      if (entry.getKindCase() != restored.getEntry().getKindCase()
+          || !entry.getFile().getObjectKey().equals(restored.getEntry().getFile().getObjectKey())) {
+        throw new RequestException(
+            ErrorCode.PRECONDITION_FAILED,
+            "The bucket has changed at '"
+                + key.name()
+                + "' since an earlier attempt; restore into a new cluster");
+      }
+      if (entry.hasDirectory()) {
+        subdirectoryId = entry.getDirectory().getDirectoryId();
+      } else if (!entry.getFile().getObjectKey().equals(page.getPrefix() + key.name())) {
+        context.recorder().addSlotTask(transaction, key, Duration.ZERO);
+      }
+    }
+    page.getMarkerEtagsByKeyMap()
+        .forEach(
+            (key, etag) ->
+                MarkerKeeper.adoptMarker(
+                    transaction, context.schema(), page.getDirectoryId(), key, etag));
+    if (page.getMarkImported() && current.merged()) {
+      transaction.markImported(page.getDirectoryId());
+    }
+    if (slots.isEmpty()) {
+      queueMarkerTask(transaction, page.getDirectoryId());
+    }
+    long result = subdirectoryId;
+    return transaction.commit().thenApply(unused -> result);
+  }
+
+  private Entry writeSlot(
+      Transaction transaction, SlotKey key, Entry restored, long directoryNumber) {
+    Entry.Builder entry = restored.toBuilder();
+    if (restored.hasDirectory()) {
+      boolean backed = !restored.getDirectory().getBackingPrefix().isEmpty();
+      long id = DirectoryIds.create(directoryNumber, backed, transaction.getPartition(key));
+      entry.getDirectoryBuilder().setDirectoryId(id);
+      PathResolver.putLink(transaction, id, key);
+      queueMarkerTask(transaction, id);
+    } else if (!restored.hasFile()) {
+      transaction.putTombstone(key);
+      return restored;
+    } else if (!restored.getFile().getObjectKey().isEmpty()) {
+      context.recorder().recordChange(transaction, new NamespaceChange.Adopted(key, restored));
+    }
+    transaction.putEntry(key, entry.build());
+    return entry.build();
+  }
+
+  private void queueMarkerTask(Transaction transaction, long directoryId) {
+    context
+        .recorder()
+        .addSlotTask(transaction, new SlotKey(directoryId, Schema.MARKER_NAME), Duration.ZERO);
+  }
+}

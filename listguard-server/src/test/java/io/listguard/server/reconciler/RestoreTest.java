@@ -1,0 +1,323 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupResponse;
+import io.listguard.server.admin.TokenRegistry;
+import io.listguard.server.backup.BackupConnection;
+import io.listguard.server.backup.BackupService;
+import io.listguard.server.backup.BackupWriter;
+import io.listguard.server.backup.Difference;
+import io.listguard.server.backup.Restore;
+import io.listguard.server.rpc.TokenSigner;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.Index;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RestoreTest extends RandomWorkloadTestBase {
+  private static final String LOST_AND_FOUND = "lost+found-2/";
+  private static final Duration LAST_REQUEST_DELAY = Duration.ofMinutes(1);
+
+  /** An object that is copied sooner than this after a backup is restored to lost+found. */
+  private static final Duration CUTOFF_MARGIN = Duration.ofSeconds(3);
+
+  @TempDir Path directory;
+  private final List<Difference> differences = new ArrayList<>();
+  private Runnable beforePage = () -> {};
+  private int remainingRequestCount = Integer.MAX_VALUE;
+
+  private final BackupConnection connection =
+      new BackupConnection() {
+        @Override
+        public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
+          if (remainingRequestCount-- <= 0) {
+            throw new IOException("interrupted");
+          }
+          if (request.hasReadPage()) {
+            beforePage.run();
+          }
+          return fixture.awaitCall(
+              node -> {
+                Index index = node.namespace().getIndex();
+                var tokens = new TokenRegistry(index, new TokenSigner("secret"));
+                return new BackupService(
+                        index,
+                        ReconcilerFixture.INCARNATION,
+                        node.reconciler().getBackupSupport(),
+                        tokens)
+                    .handleRequest(request.build());
+              });
+        }
+
+        @Override
+        public <T> T callStore(Function<ObjectStore, CompletableFuture<T>> request) {
+          return fixture.bucket.awaitRequest(request);
+        }
+
+        @Override
+        public void sleep(Duration duration) {
+          fixture.world.runFor(duration);
+        }
+
+        @Override
+        public Executor getExecutor() {
+          return Runnable::run;
+        }
+
+        @Override
+        public void reportProgress(String message) {}
+      };
+
+  private Path writeBackup(String name) throws IOException {
+    BackupWriter.writeBackup(connection, directory.resolve(name));
+    return directory.resolve(name);
+  }
+
+  /** Returns the contents of the objects that the killed cluster leaves. */
+  private Multiset<String> replaceCluster() {
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+    fixture.world.runFor(LAST_REQUEST_DELAY);
+    return getStoredContents();
+  }
+
+  /** Markers and ownership objects come and go, so empty objects are not counted. */
+  private Multiset<String> getStoredContents() {
+    Multiset<String> contents = HashMultiset.create(fixture.bucket.getContents().values());
+    contents.setCount("", 0);
+    return contents;
+  }
+
+  private void restoreBackup(Path file) throws IOException {
+    differences.clear();
+    Restore.restoreBackup(connection, file, differences::add);
+  }
+
+  private List<String> describeDifferences() {
+    return differences.stream()
+        .map(difference -> difference.kind() + " " + difference.path())
+        .toList();
+  }
+
+  private Map<String, String> readNamespace() {
+    Map<String, String> contents = new TreeMap<>();
+    for (String key : fixture.listKeys()) {
+      contents.put(key, key.endsWith("/") ? "" : fixture.readFile("/" + key));
+    }
+    assertThat(contents).doesNotContainValue(null);
+    return Maps.filterKeys(contents, key -> !key.startsWith(LOST_AND_FOUND));
+  }
+
+  /** Checks that every object survives, and that fsck is clean without the hidden ones. */
+  private void checkConvergence(Multiset<String> expectedContents) {
+    fixture.awaitIdle("/");
+    assertThat(getStoredContents()).isEqualTo(expectedContents);
+    differences.stream()
+        .filter(difference -> difference.kind() == Difference.Kind.HIDDEN)
+        .forEach(difference -> fixture.bucket.deleteObject(difference.objectKey()));
+    for (int i = 0; i < 30 && !fixture.awaitIdle("/").isEmpty(); i++) {
+      fixture.world.runFor(ReconcilerFixture.LAG);
+    }
+    Fsck.Report report = fixture.runFsck(/* repair= */ false);
+    assertThat(report.countRemainingFaults()).as("%s", report).isZero();
+    assertThat(fixture.bucket.getContents().keySet()).noneMatch(StagingKeys::isStagingKey);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void withoutLaterMutationsTheNamespaceIsRestoredExactly(int seed) throws IOException {
+    startCluster(seed);
+    runWorkload(fixture.world::runFor);
+    Path file = writeBackup("backup");
+    fixture.world.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(8, 17))));
+    Multiset<String> stored = replaceCluster();
+
+    restoreBackup(file);
+    assertThat(readNamespace()).as("%s", differences).isEqualTo(model);
+    checkConvergence(stored);
+    assertThat(readNamespace()).isEqualTo(model);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void aStaleBackupLosesNoObject(int seed) throws IOException {
+    startCluster(seed);
+    runWorkload(fixture.world::runFor);
+    Path file = writeBackup("backup");
+    fixture.world.runFor(CUTOFF_MARGIN);
+    runWorkload(fixture.world::runFor);
+    boolean converged = random.nextBoolean() && fixture.awaitIdle("/").isEmpty();
+    Multiset<String> stored = replaceCluster();
+
+    restoreBackup(file);
+    Map<String, String> restored = readNamespace();
+    if (converged) {
+      assertThat(restored.entrySet()).containsAll(model.entrySet());
+      assertThat(Maps.difference(restored, model).entriesOnlyOnLeft().values())
+          .allMatch(String::isEmpty);
+    }
+    checkConvergence(stored);
+    assertThat(readNamespace()).isEqualTo(restored);
+  }
+
+  private void createFiles() {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("foreign", "f"));
+    fixture.createDirectory("/d");
+    for (String name : List.of("kept", "replaced", "removed")) {
+      fixture.putFile("/d/" + name, name);
+    }
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+  }
+
+  @Test
+  void reportsChangesAndStopsTheOldCluster() throws IOException {
+    createFiles();
+    fixture.createDirectory("/job");
+    fixture.putFile("/job/part", "part");
+    fixture.putFile("/job/_SUCCESS", "");
+    Path file = writeBackup("backup");
+    fixture.renamePath("/job", "/d/output");
+    fixture.putFile("/d/replaced", "new");
+    fixture.deletePath("/d/removed");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    var oldCluster = fixture.cluster;
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("has already served");
+    fixture.startEmptyCluster(2);
+
+    restoreBackup(file);
+    assertThat(describeDifferences())
+        .containsExactlyInAnyOrder(
+            "REMOVED /job/",
+            "REMOVED /job/part",
+            "REMOVED /job/_SUCCESS",
+            "ADDED /d/output/",
+            "ADDED /d/output/part",
+            "ADDED /d/output/_SUCCESS",
+            "REPLACED /d/replaced",
+            "REMOVED /d/removed");
+    oldCluster.restartNode(0);
+    fixture.assertConvergesTo(
+        Map.of(
+            "foreign",
+            "f",
+            "d/kept",
+            "kept",
+            "d/replaced",
+            "new",
+            "d/output/part",
+            "part",
+            "d/output/_SUCCESS",
+            ""));
+    for (int nodeId : SimulatedCluster.NODE_IDS) {
+      assertThatThrownBy(oldCluster.getNode(nodeId).services().reconciler()::checkBucketOwnership)
+          .hasMessageContaining("Another ListGuard cluster");
+    }
+  }
+
+  @Test
+  void aBackupThatOutlastsTheHistoryRetentionIsOneSnapshot() throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1, 2, Map.of("reconciler.copy-delay-percent", "100000"), bucket -> {});
+    List.of("/a", "/b").forEach(fixture::createDirectory);
+    List<String> paths = new ArrayList<>(List.of("/a/f", "/b/g", "/h", "/b/i", "/a/j"));
+    fixture.putFile(paths.get(0), "f");
+    beforePage =
+        () -> {
+          fixture.renamePath(paths.get(0), paths.get(1));
+          Collections.rotate(paths, -1);
+          fixture.world.runFor(SimulatedCluster.HISTORY_RETENTION.dividedBy(2));
+        };
+    Path file = writeBackup("backup");
+    replaceCluster();
+
+    restoreBackup(file);
+    assertThat(readNamespace()).isEqualTo(Map.of("a/", "", "a/f", "f", "b/", ""));
+  }
+
+  @Test
+  void anInterruptedRestoreServesNothingAndResumes() throws IOException {
+    createFiles();
+    fixture.deletePath("/foreign");
+    fixture.deletePath("/d/removed");
+    Path file = writeBackup("first");
+    Path otherFile = writeBackup("second");
+    Multiset<String> stored = replaceCluster();
+
+    for (int limit = 1; limit < 8; limit++) {
+      remainingRequestCount = limit;
+      assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
+      assertThatThrownBy(
+              fixture.cluster.getRandomNode().services().reconciler()::checkBucketOwnership)
+          .isInstanceOf(RequestException.class);
+    }
+    remainingRequestCount = Integer.MAX_VALUE;
+    assertThatThrownBy(() -> restoreBackup(otherFile)).hasMessageContaining("another backup");
+    restoreBackup(file);
+    assertThat(differences)
+        .map(difference -> difference.kind() + " " + difference.objectKey())
+        .containsExactlyInAnyOrder("HIDDEN foreign", "ORPHANED d/removed");
+    assertThat(readNamespace()).containsOnlyKeys("d/", "d/kept", "d/replaced");
+    checkConvergence(stored);
+  }
+
+  @Test
+  void aDamagedFileIsRefusedBeforeAnyRequest() throws IOException {
+    createFiles();
+    byte[] bytes = Files.readAllBytes(writeBackup("backup"));
+    remainingRequestCount = 0;
+    int gzipHeaderLength = 10;
+    for (int offset = gzipHeaderLength; offset < bytes.length; offset++) {
+      byte[] corrupted = bytes.clone();
+      corrupted[offset] = (byte) ~bytes[offset];
+      for (byte[] damaged : List.of(corrupted, Arrays.copyOf(bytes, offset))) {
+        Path file = Files.write(directory.resolve("damaged"), damaged);
+        assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("is not a backup");
+      }
+    }
+  }
+
+  @Test
+  void anEmptiedIndexChangesNothingUntilTheBucketIsRecovered() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    fixture.killCluster();
+    fixture.startEmptyCluster(ReconcilerFixture.INCARNATION);
+    fixture.world.runFor(Duration.ofMinutes(5));
+    assertThatThrownBy(() -> fixture.requestLease(0)).hasMessageContaining("The index is empty");
+    assertThatThrownBy(() -> Restore.recoverFromBucket(connection, differences::add))
+        .hasMessageContaining("cluster.incarnation");
+    Multiset<String> stored = replaceCluster();
+
+    Restore.recoverFromBucket(connection, differences::add);
+    assertThat(differences)
+        .map(difference -> fixture.readFile(difference.path()))
+        .containsExactly("staged");
+    assertThat(readNamespace())
+        .containsOnlyKeys("foreign", "d/", "d/kept", "d/replaced", "d/removed");
+    checkConvergence(stored);
+  }
+}
