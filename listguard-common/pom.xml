@@ -11,4 +11,11 @@
 
   <artifactId>listguard-common</artifactId>
   <description>Scheduling, settings and asynchronous utilities.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+    </dependency>
+  </dependencies>
 </project>

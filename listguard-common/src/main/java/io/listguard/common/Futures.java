@@ -1,7 +1,9 @@
 package io.listguard.common;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,8 +63,13 @@ public final class Futures {
   /** Runs {@code action} on all inputs at once. Completes, in input order, after all have ended. */
   public static <I, T> CompletableFuture<List<T>> mapAll(
       Collection<I> inputs, Function<? super I, CompletableFuture<T>> action) {
-    List<CompletableFuture<T>> futures =
-        inputs.stream().map(input -> call(() -> action.apply(input))).toList();
+    List<CompletableFuture<T>> futures = new ArrayList<>(inputs.size());
+    for (I input : inputs) {
+      futures.add(call(() -> action.apply(input)));
+    }
+    if (futures.size() == 1) {
+      return futures.get(0).thenApply(Collections::singletonList);
+    }
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }

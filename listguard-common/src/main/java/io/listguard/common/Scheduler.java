@@ -27,6 +27,26 @@ public interface Scheduler extends Executor {
 
   Timer schedule(Duration delay, Runnable task);
 
+  /** As {@link #schedule}, for a task that only passes work on. It waits for no other task. */
+  default Timer scheduleSignal(Duration delay, Runnable task) {
+    return schedule(delay, task);
+  }
+
+  /** As {@link #schedule}, for a task that is usually cancelled. It may run 50 ms late. */
+  default Timer scheduleTimeout(Duration delay, Runnable task) {
+    return schedule(delay, task);
+  }
+
+  /** Returns where the calling thread's work continues: its event loop, or else this scheduler. */
+  default Executor getCallerExecutor() {
+    return this;
+  }
+
+  /** Returns the executor for the batches of a replicated group. No long task may run on it. */
+  default Executor getGroupExecutor(int groupId) {
+    return this;
+  }
+
   default CompletableFuture<Void> sleep(Duration delay) {
     var elapsed = new CompletableFuture<Void>();
     schedule(delay, () -> elapsed.complete(null));

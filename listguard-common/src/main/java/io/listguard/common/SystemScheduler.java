@@ -1,6 +1,7 @@
 package io.listguard.common;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.netty.util.HashedWheelTimer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -19,6 +20,13 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   // Request ids must differ between processes that start together, so the seed is not the clock.
   private static final ThreadLocal<RandomGenerator> RANDOM =
       ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()));
+
+  // Takes no lock, unlike the timer queue, on which thousands of callers would form a convoy.
+  private static final HashedWheelTimer TIMEOUTS =
+      new HashedWheelTimer(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("listguard-timeout").build(),
+          50,
+          TimeUnit.MILLISECONDS);
 
   private final ForkJoinPool workers;
   private final ScheduledThreadPoolExecutor timers;
@@ -65,8 +73,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    var scheduled = timers.schedule(() -> execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return scheduleSignal(delay, () -> execute(task));
+  }
+
+  @Override
+  public Timer scheduleSignal(Duration delay, Runnable task) {
+    var scheduled = timers.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public Timer scheduleTimeout(Duration delay, Runnable task) {
+    return TIMEOUTS.newTimeout(
+            expired -> schedule(Duration.ZERO, task), delay.toNanos(), TimeUnit.NANOSECONDS)
+        ::cancel;
   }
 
   @Override

@@ -132,6 +132,8 @@ public final class ClusterProcess {
         .addAll(List.of(role.getMainClassName(), "--config", getSettingsFile().toString()));
     // As an argument, the class path would pass the 4 KiB that ProcessHandle.info() reads.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    // Huge pages for RocksDB too. A TLB miss is costly in a virtual machine.
+    builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
 
     builder.environment().putAll(extraEnvironment);

@@ -1,5 +1,6 @@
 package io.listguard.launcher;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
@@ -76,12 +77,17 @@ public enum ProcessRole {
   }
 
   List<String> getDefaultJvmOptions() {
-    return List.of(
-        this == GATEWAY ? "-Xmx1g" : "-Xmx2g",
-        "-XX:MaxGCPauseMillis=30",
-        // The JDK calls System.gc() to free direct buffers, which must not stop the world.
-        "-XX:+ExplicitGCInvokesConcurrent",
-        "-XX:+ExitOnOutOfMemoryError");
+    List<String> options =
+        Lists.newArrayList(
+            this == GATEWAY ? "-Xmx1g" : "-Xmx2g",
+            "-XX:MaxGCPauseMillis=30",
+            // The JDK calls System.gc() to free direct buffers, which must not stop the world.
+            "-XX:+ExplicitGCInvokesConcurrent",
+            "-XX:+ExitOnOutOfMemoryError");
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
   }
 
   boolean isReady(Settings settings) {

@@ -7,7 +7,6 @@ import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
-import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.RequestException;
@@ -35,6 +34,7 @@ import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.replication.ReplicationConfig;
 import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
@@ -46,6 +46,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,10 +62,9 @@ public final class IndexNode {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Settings settings;
-  private final int threadCount;
+
   private final TokenSigner signer;
-  private final SystemScheduler scheduler;
-  private final EventLoops peerLoops;
+  private final NodeThreads scheduler;
   private final PeerChannels peers;
   private final IndexServices services;
   private final AuditLog auditLog;
@@ -84,32 +84,44 @@ public final class IndexNode {
     checkSettings(settings);
     this.settings = settings;
     int configuredThreadCount = settings.get(NodeSettings.THREAD_COUNT);
-    threadCount =
-        configuredThreadCount > 0
-            ? configuredThreadCount
-            : Runtime.getRuntime().availableProcessors();
+    scheduler =
+        new NodeThreads(
+            configuredThreadCount > 0
+                ? configuredThreadCount
+                : Runtime.getRuntime().availableProcessors());
     signer = new TokenSigner(settings.get(NodeSettings.SECRET));
-    scheduler = new SystemScheduler("worker", threadCount);
-    // Peers have their own event loops, so that no quorum round waits behind a listing's bytes.
-    peerLoops = new EventLoops("peer", Math.max(1, threadCount / 2));
-    var transport =
-        new NettyTransport(
-            peerLoops,
-            signer.createToken(TokenSigner.INDEX_NODE),
-            TlsSettings.createClientContext(settings),
-            Comparators.max(
-                NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT,
-                settings.get(ReplicationSettings.ELECTION_TIMEOUT)));
-    peers = new PeerChannels(transport, this::getPeerAddresses);
+    peers =
+        new PeerChannels(
+            scheduler,
+            createTransport(scheduler.bulkLoops),
+            this::getPeerAddresses,
+            this::reportSequencerTerm);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
     services =
         new IndexServices(
             settings, scheduler, peers, () -> getPeerAddresses().keySet().asList(), store, metrics);
     replicas =
-        ReplicaHost.open(createReplicationConfig(settings), transport, services.getTransactions());
+        ReplicaHost.open(
+            createReplicationConfig(settings),
+            createTransport(scheduler.controlLoop),
+            services.getTransactions());
     auditLog =
         new AuditLog(
             settings.get(NodeSettings.AUDIT_DIRECTORY), settings.get(NodeSettings.AUDIT_LOG_SIZE));
+  }
+
+  private NettyTransport createTransport(EventLoops loops) throws IOException {
+    return new NettyTransport(
+        loops,
+        signer.createToken(TokenSigner.INDEX_NODE),
+        TlsSettings.createClientContext(settings),
+        Comparators.max(
+            NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT,
+            settings.get(ReplicationSettings.ELECTION_TIMEOUT)));
+  }
+
+  private Optional<TermReport> reportSequencerTerm() {
+    return replicas.reportTerm(0);
   }
 
   private ImmutableSortedMap<Integer, HostAndPort> getPeerAddresses() {
@@ -170,7 +182,6 @@ public final class IndexNode {
     services.start();
     Periodic.start(scheduler, REVOCATION_POLL_INTERVAL, replicas.getFailure(), tokens::readTokens);
 
-    var clientLoops = new EventLoops("client", threadCount);
     var backups =
         new BackupService(
             index,
@@ -182,7 +193,7 @@ public final class IndexNode {
             next -> new AccessControl(tokens, admin.createHandler(backups.createHandler(next))));
     RpcServer clientServer =
         startClientServer(
-            clientLoops, new RequestRecorder(metrics, auditLog, hotDirectories, handler));
+            scheduler.clientLoops, new RequestRecorder(metrics, auditLog, hotDirectories, handler));
     resources.register(clientServer::close);
     monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
 
@@ -199,7 +210,7 @@ public final class IndexNode {
     TransactionService transactions = services.getTransactions();
     startServer(
         NodeSettings.PEER_ADDRESS,
-        RpcServer.builder(peerLoops, this::authenticatePeer)
+        RpcServer.builder(scheduler.peerLoops, this::authenticatePeer)
             .addService(RpcService.RAFT, RaftRequest.parser(), replicas)
             .addService(RpcService.CLIENT, Request.parser(), adminHandler)
             .addService(

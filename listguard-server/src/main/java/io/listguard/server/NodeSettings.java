@@ -41,8 +41,7 @@ public final class NodeSettings {
           0,
           0,
           1024,
-          "The size of the client event loop group and of the worker pool. 0 means one thread per"
-              + " core.");
+          "The number of cores for which the thread pools are sized. 0 means all.");
 
   public static final Setting<ImmutableSortedMap<Integer, HostAndPort>> PEERS =
       Setting.required(

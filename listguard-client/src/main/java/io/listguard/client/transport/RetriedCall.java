@@ -79,7 +79,10 @@ final class RetriedCall {
       pendingNodes.set(node);
       attemptStartNanos[node] = scheduler.nanoTime();
       nextNode = (node + 1) % nodeCount;
-      scheduleAttempt(sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()));
+      cancelAttempt();
+      nextAttempt =
+          scheduler.scheduleTimeout(
+              sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()), this::startAttempt);
     }
     sendAttempt(node, Duration.ofNanos(Math.max(1, remainingNanos)));
   }

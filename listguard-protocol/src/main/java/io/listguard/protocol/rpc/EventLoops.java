@@ -1,5 +1,6 @@
 package io.listguard.protocol.rpc;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,8 +22,10 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,10 @@ public final class EventLoops implements AutoCloseable {
   /** Returns the JVM-wide instance, which must not be closed. Its threads start on first use. */
   public static EventLoops getShared() {
     return Shared.INSTANCE;
+  }
+
+  public List<Executor> listLoops() {
+    return ImmutableList.copyOf(group);
   }
 
   EventLoopGroup getGroup() {

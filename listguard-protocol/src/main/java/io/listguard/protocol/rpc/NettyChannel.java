@@ -78,11 +78,12 @@ final class NettyChannel implements RpcChannel {
 
   NettyChannel(
       EventLoops eventLoops,
+      EventLoop loop,
       HostAndPort address,
       String token,
       @Nullable SslContext tls,
       Duration heartbeatTimeout) {
-    this.loop = eventLoops.getGroup().next();
+    this.loop = loop;
     this.ticker = eventLoops.getTicker(loop);
     this.address = address;
     this.token = token;
@@ -156,6 +157,9 @@ final class NettyChannel implements RpcChannel {
     private boolean tickScheduled;
     private long silentTicks;
 
+    /** No later than the earliest deadline in {@code calls}. */
+    private long nextExpiryCheckNanos;
+
     Connection(Channel socket) {
       this.socket = socket;
       this.writer = new FrameWriter(socket);
@@ -199,6 +203,9 @@ final class NettyChannel implements RpcChannel {
       } else if (established && !socket.isWritable()) {
         rejectCall(call, "the send buffer is full");
       } else {
+        if (calls.isEmpty() || call.deadlineNanos - nextExpiryCheckNanos < 0) {
+          nextExpiryCheckNanos = call.deadlineNanos;
+        }
         calls.put(++lastCallId, call);
         if (established) {
           sendCall(lastCallId, call);
@@ -249,9 +256,14 @@ final class NettyChannel implements RpcChannel {
         failCalls(call -> true, createFailure("no reply to the handshake"));
       }
       long now = System.nanoTime();
-      Predicate<Call<?>> isExpired = call -> now - call.deadlineNanos >= 0;
-      if (calls.values().stream().anyMatch(isExpired)) {
-        failCalls(isExpired, createFailure("the call timed out"));
+      if (now - nextExpiryCheckNanos >= 0) {
+        failCalls(call -> now - call.deadlineNanos >= 0, createFailure("the call timed out"));
+        nextExpiryCheckNanos =
+            now
+                + calls.values().stream()
+                    .mapToLong(call -> call.deadlineNanos - now)
+                    .min()
+                    .orElse(0);
       }
       scheduleTick();
     }

@@ -1,6 +1,7 @@
 package io.listguard.protocol.rpc;
 
 import com.google.common.net.HostAndPort;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ public final class NettyTransport implements RpcTransport {
 
   @Override
   public RpcChannel openChannel(HostAndPort address) {
-    return new NettyChannel(eventLoops, address, token, tls, heartbeatTimeout);
+    return openChannel(address, eventLoops.getGroup().next());
+  }
+
+  /** Opens a channel on {@code loop}, so that calls from that loop involve no other thread. */
+  public RpcChannel openChannel(HostAndPort address, EventLoop loop) {
+    return new NettyChannel(eventLoops, loop, address, token, tls, heartbeatTimeout);
   }
 }

@@ -1,5 +1,6 @@
 package io.listguard.server.replication;
 
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,11 @@ public interface Leadership {
 
   /** Completes once a quorum has confirmed, after this call, that no later term has a leader. */
   CompletableFuture<Void> confirm();
+
+  /** As {@link #confirm()} called when {@code report} was read, which may complete the quorum. */
+  default CompletableFuture<Void> confirm(TermReport report) {
+    return confirm();
+  }
 
   /** Ends this leadership, so that the group elects a leader for a new term. */
   void stepDown();

@@ -8,6 +8,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowBatchCodec;
@@ -108,7 +109,7 @@ final class RaftLeadership implements Leadership {
    */
   @Override
   public CompletableFuture<Void> confirm() {
-    if (end.isDone() || replica.getTerm() != term) {
+    if (!isCurrent()) {
       return CompletableFuture.failedFuture(createError(ErrorCode.UNAVAILABLE, "has ended"));
     }
     Members members = replica.getMembers();
@@ -125,6 +126,24 @@ final class RaftLeadership implements Leadership {
       }
     }
     return confirmation.result;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirm(TermReport report) {
+    // The version is read on both sides of the members, so that they are those of the report.
+    boolean confirmed =
+        report.getTerm() <= term
+            && report.getTopologyVersion() == host.topology().get().getVersion()
+            && replica
+                .getMembers()
+                .hasQuorum(id -> id == host.config().nodeId() || id == report.getNodeId())
+            && report.getTopologyVersion() == host.topology().get().getVersion()
+            && isCurrent();
+    return confirmed ? CompletableFuture.completedFuture(null) : confirm();
+  }
+
+  private boolean isCurrent() {
+    return !end.isDone() && replica.getTerm() == term;
   }
 
   @Override

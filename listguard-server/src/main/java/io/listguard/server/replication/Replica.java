@@ -15,6 +15,7 @@ import io.listguard.server.replication.ReplicaStatus.Role;
 import io.listguard.server.replication.jraft.RpcFactoryAdapter;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.RowStore;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -181,6 +183,14 @@ final class Replica implements RpcFactoryAdapter.Sender {
       restartRule.confirmDisk();
     }
     return wasRecovering;
+  }
+
+  Optional<TermReport> reportTerm() {
+    var report =
+        TermReport.newBuilder()
+            .setNodeId(host.config().nodeId())
+            .setTopologyVersion(host.topology().get().getVersion());
+    return running && !stopped ? Optional.of(report.setTerm(getTerm()).build()) : Optional.empty();
   }
 
   /** Throws unless the replica takes part in Raft. */

@@ -24,6 +24,7 @@ import io.listguard.server.replication.log.SharedLog;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaChecksums;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.proto.Topology;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -229,6 +231,11 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
       }
     }
     context.log().deleteUnusedSegments();
+  }
+
+  /** Returns the input of {@link Leadership#confirm(TermReport)}, if the node runs a replica. */
+  public Optional<TermReport> reportTerm(int groupId) {
+    return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::reportTerm);
   }
 
   @Override

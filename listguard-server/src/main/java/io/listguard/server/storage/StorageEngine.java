@@ -2,6 +2,7 @@ package io.listguard.server.storage;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,8 @@ public final class StorageEngine implements AutoCloseable {
       throw new StorageException("Cannot extract the RocksDB library", e);
     }
     RocksDB.loadLibrary();
+    // Compactions take the CPU that requests leave. Flushes keep the normal priority.
+    org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
   }
 
   public StorageEngine(long blockCacheBytes, long writeBufferBytes) {
@@ -82,7 +85,8 @@ public final class StorageEngine implements AutoCloseable {
     return register(new DBOptions())
         .setCreateIfMissing(true)
         .setWriteBufferManager(register(new WriteBufferManager(writeBufferBytes, cache)))
-        .setMaxBackgroundJobs(Math.max(2, Runtime.getRuntime().availableProcessors() / 2))
+        .setMaxBackgroundJobs(
+            Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
         .setBytesPerSync(1 << 20)
         .setAllowFAllocate(false)
         .setAvoidUnnecessaryBlockingIO(true)
@@ -104,6 +108,7 @@ public final class StorageEngine implements AutoCloseable {
             new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
+                .setDataBlockIndexType(org.rocksdb.DataBlockIndexType.kDataBlockBinaryAndHash)
                 .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)))
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinL0FilterAndIndexBlocksInCache(true))

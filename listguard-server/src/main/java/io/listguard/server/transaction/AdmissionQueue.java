@@ -87,6 +87,10 @@ final class AdmissionQueue {
     }
   }
 
+  boolean isEmpty() {
+    return priority.commands.isEmpty() && background.commands.isEmpty() && rotation.isEmpty();
+  }
+
   List<PartitionCommand> takeBatch() {
     List<PartitionCommand> batch = new ArrayList<>();
     priority.drainTo(batch, MAX_BATCH_WEIGHT);

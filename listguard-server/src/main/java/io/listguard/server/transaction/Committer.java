@@ -30,7 +30,7 @@ final class Committer {
   private static final int MAX_CHUNK_WEIGHT = 1024;
 
   /** With thousands in flight, all would outlive their locks' timeout and abort. */
-  private static final int MAX_TWO_PHASE_COUNT = 128;
+  private static final int MAX_TWO_PHASE_COUNT = 256;
 
   private static final Duration TWO_PHASE_QUEUE_TIMEOUT = Duration.ofSeconds(3);
 

@@ -1,6 +1,5 @@
 package io.listguard.server.transaction;
 
-import com.google.protobuf.ByteString;
 import io.listguard.server.transaction.proto.Prepare;
 import io.listguard.server.transaction.proto.RowQueries;
 import io.listguard.server.transaction.proto.RowQuery;
@@ -10,6 +9,7 @@ import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.SlotUpdate;
 import io.listguard.server.transaction.proto.TransactionId;
 import io.listguard.server.transaction.proto.Update;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,8 +40,7 @@ final class LockTable {
 
   private final Map<TransactionId, PreparedTransaction> transactions = new LinkedHashMap<>();
   private final Map<Long, ShardLocks> shards = new ConcurrentHashMap<>();
-  private final NavigableMap<ByteString, TransactionId> rows =
-      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final NavigableMap<byte[], TransactionId> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   private static boolean isExclusive(ShardUpdate update) {
     return update.hasUnchangedSince()
@@ -56,7 +55,7 @@ final class LockTable {
       return;
     }
     for (RowUpdate row : update.getRowsList()) {
-      if (rows.containsKey(row.getKey())) {
+      if (rows.containsKey(row.getKey().toByteArray())) {
         throw new ConflictException("A row is locked");
       }
     }
@@ -86,7 +85,7 @@ final class LockTable {
     transaction.chunks.put(prepare.getChunkIndex(), prepare.getUpdate());
     transaction.deadlineNanos =
         nowNanos + TimeUnit.MILLISECONDS.toNanos(prepare.getTimeoutMillis());
-    prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey(), id));
+    prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey().toByteArray(), id));
     for (ShardUpdate shard : prepare.getUpdate().getShardsList()) {
       ShardLocks locks = shards.computeIfAbsent(shard.getDirectoryId(), unused -> new ShardLocks());
       locks.holders.merge(id, 1, Integer::sum);
@@ -107,7 +106,7 @@ final class LockTable {
     if (transaction.chunks.isEmpty()) {
       transactions.remove(id);
     }
-    update.getRowsList().forEach(row -> rows.remove(row.getKey()));
+    update.getRowsList().forEach(row -> rows.remove(row.getKey().toByteArray()));
     for (ShardUpdate shard : update.getShardsList()) {
       ShardLocks locks = Objects.requireNonNull(shards.get(shard.getDirectoryId()));
       shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));
@@ -148,9 +147,9 @@ final class LockTable {
       boolean single = query.getEndKey().isEmpty();
       holders.addAll(
           rows.subMap(
-                  query.getStartKey(),
+                  query.getStartKey().toByteArray(),
                   true,
-                  single ? query.getStartKey() : query.getEndKey(),
+                  (single ? query.getStartKey() : query.getEndKey()).toByteArray(),
                   single)
               .values());
     }

@@ -32,17 +32,22 @@ final class MoveLog {
 
   synchronized void add(DirectoryMove move) {
     moves.addLast(move);
-    lastMoveTimestamps.put(move.getDirectoryId(), move.getTimestamp());
+    lastMoveTimestamps.put(toKey(move.getDirectoryId()), move.getTimestamp());
     if (moves.size() > CAPACITY) {
       DirectoryMove oldest = moves.removeFirst();
       raiseFloor(oldest.getTimestamp());
-      lastMoveTimestamps.remove(oldest.getDirectoryId(), oldest.getTimestamp());
+      lastMoveTimestamps.remove(toKey(oldest.getDirectoryId()), oldest.getTimestamp());
     }
   }
 
   boolean isUnmoved(long directoryId, long since) {
     // The floor is read last because it is raised before a move is forgotten.
-    return lastMoveTimestamps.getOrDefault(directoryId, 0L) <= since && floor <= since;
+    return lastMoveTimestamps.getOrDefault(toKey(directoryId), 0L) <= since && floor <= since;
+  }
+
+  /** The low bits of ids take few values, so the ids themselves would collide in the map. */
+  private static long toKey(long directoryId) {
+    return directoryId ^ (directoryId >>> 11);
   }
 
   boolean passes(List<PathCheck> checks) {

@@ -3,7 +3,6 @@ package io.listguard.server.transaction;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.Update;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -13,10 +12,7 @@ import java.util.function.Consumer;
  * @param action evaluates the command. It throws only before it has changed anything.
  */
 record PartitionCommand(
-    Kind kind,
-    Update update,
-    Consumer<PartitionBatch> action,
-    CompletableFuture<PeerResponse> result) {
+    Kind kind, Update update, Consumer<PartitionBatch> action, Waiter<PeerResponse> waiter) {
   enum Kind {
     /** Takes effect at the batch's timestamp. */
     WRITE,

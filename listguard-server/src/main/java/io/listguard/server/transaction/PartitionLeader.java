@@ -50,13 +50,14 @@ final class PartitionLeader {
       Scheduler scheduler,
       SequencerClient sequencer,
       TimestampSource timestamps,
-      DirectorySplitter splitter) {
+      DirectorySplitter splitter,
+      Pacer pacer) {
     this.leadership = leadership;
     this.term = term;
     this.scheduler = scheduler;
     this.sequencer = sequencer;
     this.timestamps = timestamps;
-    this.writer = new PartitionWriter(leadership, scheduler, timestamps, locks, splitter);
+    this.writer = new PartitionWriter(leadership, scheduler, timestamps, locks, splitter, pacer);
     KeyBuilder preparedKeys = Table.PREPARED.newKey();
     leadership
         .getRows()
@@ -83,7 +84,10 @@ final class PartitionLeader {
     }
     return Futures.mapAll(
             locks.findAbandoned(scheduler.nanoTime()),
-            id -> sequencer.abort(id).thenCompose(outcome -> writer.resolve(id, outcome)))
+            id ->
+                sequencer
+                    .abort(id)
+                    .thenCompose(outcome -> writer.resolve(id, outcome, /* background= */ false)))
         .thenRun(() -> {});
   }
 
@@ -92,15 +96,19 @@ final class PartitionLeader {
       throw new NotLeaderException();
     }
     long timestamp = request.getReadTimestamp();
+    boolean expensive = PartitionRequests.readsManyRows(request);
     return switch (request.getBodyCase()) {
       case WRITE -> writer.write(request.getWrite(), request.getBackground());
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
       case RESOLVE ->
           writer
-              .resolve(request.getResolve().getTransactionId(), request.getResolve().getOutcome())
+              .resolve(
+                  request.getResolve().getTransactionId(),
+                  request.getResolve().getOutcome(),
+                  request.getBackground())
               .thenApply(unused -> PeerResponse.getDefaultInstance());
-      case READ_SHARD -> readShard(request.getReadShard(), timestamp);
-      case READ_ROWS -> readRows(request.getReadRows(), timestamp);
+      case READ_SHARD -> readShard(request.getReadShard(), timestamp, expensive);
+      case READ_ROWS -> readRows(request.getReadRows(), timestamp, expensive);
       case GET_OLDEST_TRANSACTION -> {
         long oldest = locks.getOldestStartTimestamp();
         yield readAfter(
@@ -113,7 +121,8 @@ final class PartitionLeader {
     };
   }
 
-  private CompletableFuture<PeerResponse> readShard(ShardQuery query, long timestamp) {
+  private CompletableFuture<PeerResponse> readShard(
+      ShardQuery query, long timestamp, boolean expensive) {
     List<TransactionId> holders = locks.findHolders(query);
     if (query.hasSoleLockHolder()) {
       if (!holders.equals(List.of(query.getSoleLockHolder()))) {
@@ -124,7 +133,7 @@ final class PartitionLeader {
     CompletableFuture<Void> barrier =
         awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp));
     if (query.hasScan() || query.hasGet() || !query.hasChangedSince()) {
-      boolean expensive = query.hasScan() || query.getGet().getNamesCount() > 1;
+
       return readAfter(barrier, expensive, () -> runShardQuery(query, timestamp));
     }
     // The header alone answers for an unchanged shard. Changes can take thousands of row reads.
@@ -140,15 +149,16 @@ final class PartitionLeader {
 
   private PeerResponse runShardQuery(ShardQuery query, long timestamp) {
     return PeerResponse.newBuilder()
-        .setShard(ShardReader.read(leadership.getRows(), writer::getHorizon, query, timestamp))
+        .setShard(ShardReader.read(writer.getRows(), writer::getHorizon, query, timestamp))
         .build();
   }
 
-  private CompletableFuture<PeerResponse> readRows(RowQueries queries, long timestamp) {
+  private CompletableFuture<PeerResponse> readRows(
+      RowQueries queries, long timestamp, boolean expensive) {
     List<TransactionId> holders = locks.findHolders(queries);
     return readAfter(
         awaitCommitted(holders, timestamp, writer.awaitBatch()),
-        /* expensive= */ true,
+        expensive,
         () -> {
           var results = RowResults.newBuilder();
           queries.getQueriesList().forEach(query -> results.addResults(runRowQuery(query)));
@@ -195,7 +205,7 @@ final class PartitionLeader {
                         outcome ->
                             outcome.hasCommitTimestamp()
                                     && outcome.getCommitTimestamp() <= timestamp
-                                ? writer.resolve(id, outcome)
+                                ? writer.resolve(id, outcome, /* background= */ false)
                                 : CompletableFuture.completedFuture(null)))
         .thenCompose(unused -> batch);
   }
@@ -217,7 +227,8 @@ final class PartitionLeader {
         };
     return barrier.isDone() && !expensive
         ? barrier.thenApply(checkedRead)
-        : barrier.thenApplyAsync(checkedRead, scheduler);
+        : barrier.thenApplyAsync(
+            checkedRead, expensive ? scheduler : scheduler.getCallerExecutor());
   }
 
   private void checkLeadership() {

@@ -1,10 +1,12 @@
 package io.listguard.server.transaction;
 
+import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
 import io.listguard.server.transaction.proto.DirectWrite;
 import io.listguard.server.transaction.proto.Outcome;
 import io.listguard.server.transaction.proto.PeerResponse;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +48,17 @@ final class PartitionWriter {
   private final DirectorySplitter splitter;
   private final AdmissionQueue queue = new AdmissionQueue();
 
+  private final Pacer pacer;
+  private final Executor executor;
+  private final HeaderCache rows;
   private boolean running;
+  private boolean scheduled;
+
+  /**
+   * Whether a step of a foreground two-phase commit is queued, which holds locks while it waits.
+   */
+  private boolean urgent;
+
   private volatile @Nullable BatchInFlight batchInFlight;
   private volatile long horizon;
 
@@ -54,13 +67,21 @@ final class PartitionWriter {
       Scheduler scheduler,
       TimestampSource timestamps,
       LockTable locks,
-      DirectorySplitter splitter) {
+      DirectorySplitter splitter,
+      Pacer pacer) {
+    this.pacer = pacer;
+    this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
+    this.rows = new HeaderCache(leadership.getRows());
     this.leadership = leadership;
     this.scheduler = scheduler;
     this.timestamps = timestamps;
     this.locks = locks;
     this.splitter = splitter;
     this.horizon = PartitionBatch.readHorizon(leadership.getRows());
+  }
+
+  RowReader getRows() {
+    return rows;
   }
 
   long getHorizon() {
@@ -84,7 +105,7 @@ final class PartitionWriter {
   }
 
   /** Completes once every prepared chunk of the transaction is applied or discarded. */
-  CompletableFuture<Void> resolve(TransactionId id, Outcome outcome) {
+  CompletableFuture<Void> resolve(TransactionId id, Outcome outcome, boolean background) {
     Map<Integer, Update> chunks = locks.getChunks(id);
     if (chunks.isEmpty()) {
       return awaitBatch();
@@ -95,7 +116,7 @@ final class PartitionWriter {
                 submit(
                     PartitionCommand.Kind.RELEASE,
                     chunk.getValue(),
-                    false,
+                    background,
                     batch -> batch.resolve(id, chunk.getKey(), outcome)))
         .thenRun(() -> {});
   }
@@ -131,24 +152,37 @@ final class PartitionWriter {
       Update update,
       boolean background,
       Consumer<PartitionBatch> action) {
-    var command = new PartitionCommand(kind, update, action, new CompletableFuture<>());
+    var command = new PartitionCommand(kind, update, action, Waiter.createForCaller(scheduler));
     queue.add(command, background);
-    if (!running) {
-      running = true;
-      scheduler.execute(this::startNextBatch);
+    boolean becomesUrgent = !urgent && !background && kind != PartitionCommand.Kind.WRITE;
+    urgent |= becomesUrgent;
+    if (!running && (!scheduled || becomesUrgent)) {
+      scheduleBatch();
     }
-    return command.result();
+    return command.waiter().result();
+  }
+
+  private synchronized void scheduleBatch() {
+    scheduled = true;
+    if (urgent) {
+      executor.execute(this::startNextBatch);
+    } else {
+      pacer.scheduleBatch(executor, this::startNextBatch);
+    }
   }
 
   private void startNextBatch() {
     List<PartitionCommand> commands;
     synchronized (this) {
-      commands = queue.takeBatch();
-      if (commands.isEmpty()) {
-        running = false;
+      scheduled = false;
+      if (running || queue.isEmpty()) {
         return;
       }
+      running = true;
+      urgent = false;
+      commands = queue.takeBatch();
     }
+    pacer.recordOperations(commands.size());
     var batch = new BatchInFlight();
     boolean needsTimestamp = false;
     for (PartitionCommand command : commands) {
@@ -181,8 +215,7 @@ final class PartitionWriter {
     Futures.addCallback(
         Futures.call(
             () -> {
-              var evaluation =
-                  new PartitionBatch(leadership.getRows(), locks, horizon, batch.timestamp);
+              var evaluation = new PartitionBatch(rows, locks, horizon, batch.timestamp);
               for (int i = 0; i < commands.size(); i++) {
                 try {
                   commands.get(i).action().accept(evaluation);
@@ -194,18 +227,19 @@ final class PartitionWriter {
                   .findSplitCandidates(splitter.getThreshold())
                   .forEach(splitter::requestSplit);
               RowBatch writes = evaluation.finish();
-              return writes.getWrites().isEmpty() ? DONE : leadership.append(writes);
+              return writes.getWrites().isEmpty()
+                  ? DONE
+                  : rows.appendBatch(writes, leadership::append);
             }),
         unused -> {
           end(batch);
-          Dispatch.forEachIndex(
-              scheduler,
-              commands.size(),
-              i -> {
+          Waiter.completeAll(
+              Lists.transform(commands, PartitionCommand::waiter),
+              (result, i) -> {
                 if (rejections[i] == null) {
-                  commands.get(i).result().complete(response);
+                  result.complete(response);
                 } else {
-                  commands.get(i).result().completeExceptionally(rejections[i]);
+                  result.completeExceptionally(rejections[i]);
                 }
               });
         },
@@ -218,13 +252,19 @@ final class PartitionWriter {
 
   private void fail(BatchInFlight batch, List<PartitionCommand> commands, Throwable failure) {
     end(batch);
-    Dispatch.forEachIndex(
-        scheduler, commands.size(), i -> commands.get(i).result().completeExceptionally(failure));
+    Waiter.completeAll(
+        Lists.transform(commands, PartitionCommand::waiter),
+        (result, i) -> result.completeExceptionally(failure));
   }
 
   private void end(BatchInFlight batch) {
     batchInFlight = null;
     batch.done.complete(null);
-    scheduler.execute(this::startNextBatch);
+    synchronized (this) {
+      running = false;
+      if (!queue.isEmpty()) {
+        scheduleBatch();
+      }
+    }
   }
 }

@@ -1,9 +1,11 @@
 package io.listguard.server.transaction;
 
 import io.listguard.protocol.RequestException;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.transaction.proto.PeerRequest;
 import io.listguard.server.transaction.proto.PeerResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Delivers a request, at most once, to {@link TransactionService#handle} on another node. */
@@ -14,4 +16,9 @@ public interface PeerTransport {
    * before {@code timeout}.
    */
   CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout);
+
+  /** Returns the current term of this node's replica of the sequencer, if it has a running one. */
+  default Optional<TermReport> reportSequencerTerm() {
+    return Optional.empty();
+  }
 }

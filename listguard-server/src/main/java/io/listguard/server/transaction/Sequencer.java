@@ -1,5 +1,6 @@
 package io.listguard.server.transaction;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -46,7 +47,7 @@ final class Sequencer {
   private static final ByteString STATE_KEY = Table.SEQUENCER_STATE.newKey().build();
 
   private record Command(
-      Function<SequencerBatch, PeerResponse> action, CompletableFuture<PeerResponse> result) {}
+      Function<SequencerBatch, PeerResponse> action, Waiter<PeerResponse> waiter) {}
 
   private final Leadership leadership;
   private final Scheduler scheduler;
@@ -87,8 +88,9 @@ final class Sequencer {
   CompletableFuture<PeerResponse> handle(SequencerRequest request) {
     return switch (request.getBodyCase()) {
       case TIMESTAMP_AFTER ->
-          leadership
-              .confirm()
+          (request.hasSenderTerm()
+                  ? leadership.confirm(request.getSenderTerm())
+                  : leadership.confirm())
               .exceptionally(
                   failure -> {
                     throw new NotLeaderException();
@@ -157,13 +159,17 @@ final class Sequencer {
       throw new RequestException(
           ErrorCode.OVERLOADED, "The sequencer has " + MAX_QUEUE_SIZE + " queued commands");
     }
-    var command = new Command(action, new CompletableFuture<>());
+    var command = new Command(action, Waiter.createForCaller(scheduler));
     queue.add(command);
     if (!appending) {
       appending = true;
-      scheduler.execute(this::appendNextBatch);
+      scheduleBatch();
     }
-    return command.result();
+    return command.waiter().result();
+  }
+
+  private void scheduleBatch() {
+    scheduler.getGroupExecutor(leadership.getGroupId()).execute(this::appendNextBatch);
   }
 
   private void appendNextBatch() {
@@ -198,14 +204,15 @@ final class Sequencer {
               return leadership.append(writes).thenRun(() -> publish(batch, newState));
             }),
         unused -> {
-          scheduler.execute(this::appendNextBatch);
-          Dispatch.forEachIndex(
-              scheduler, commands.size(), i -> commands.get(i).result().complete(responses.get(i)));
+          scheduleBatch();
+          Waiter.completeAll(
+              Lists.transform(commands, Command::waiter),
+              (result, i) -> result.complete(responses.get(i)));
         },
         failure -> {
           RequestException unknown = Leaderships.stepDownAfter(leadership, failure);
-          commands.forEach(command -> command.result().completeExceptionally(unknown));
-          Periodic.ignoreResult(leadership.getEnd().thenRunAsync(this::appendNextBatch, scheduler));
+          commands.forEach(command -> command.waiter().result().completeExceptionally(unknown));
+          Periodic.ignoreResult(leadership.getEnd().thenRun(this::scheduleBatch));
         });
   }
 

@@ -70,6 +70,9 @@ final class SequencerClient {
   private CompletableFuture<PeerResponse> send(SequencerRequest.Builder request) {
     List<Integer> nodeIds = config.nodeIds().get();
     int index = leaderIndex.get();
+    if (request.hasTimestampAfter()) {
+      transport.reportSequencerTerm().ifPresent(request::setSenderTerm);
+    }
     var envelope =
         PeerRequest.newBuilder().setIncarnation(config.incarnation()).setSequencer(request).build();
     return transport

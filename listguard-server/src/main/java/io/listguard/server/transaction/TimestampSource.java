@@ -4,11 +4,13 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.TimestampGrant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,57 +20,69 @@ import org.jspecify.annotations.Nullable;
  * moves and the term registry are complete up to a timestamp before any caller sees it.
  */
 final class TimestampSource {
+  private static final Duration BUSY_ROUND_INTERVAL = Duration.ofMillis(2);
+  private static final int BUSY_CALLS_PER_SECOND = 6000;
+
   private final Scheduler scheduler;
+  private final Pacer pacer;
   private final SequencerClient sequencer;
   private final MoveLog moves = new MoveLog();
   private final Map<Integer, PartitionTerm> terms = new ConcurrentHashMap<>();
 
-  private List<CompletableFuture<Long>> waiters = new ArrayList<>();
+  private List<Waiter<Long>> waiters = new ArrayList<>();
   private boolean requesting;
   private volatile long latestTimestamp;
   private volatile long horizon;
 
   TimestampSource(Scheduler scheduler, SequencerClient sequencer) {
     this.scheduler = scheduler;
+    this.pacer = new Pacer(scheduler, BUSY_ROUND_INTERVAL, BUSY_CALLS_PER_SECOND);
     this.sequencer = sequencer;
   }
 
   CompletableFuture<Long> takeTimestamp() {
-    var waiter = new CompletableFuture<Long>();
+    Waiter<Long> waiter = Waiter.createForCaller(scheduler);
     synchronized (this) {
       waiters.add(waiter);
       if (requesting) {
-        return waiter;
+        return waiter.result();
       }
       requesting = true;
     }
-    requestNext();
-    return waiter;
+    scheduleRound();
+    return waiter.result();
   }
 
-  private void requestNext() {
-    List<CompletableFuture<Long>> round;
+  private void scheduleRound() {
+    pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
+  }
+
+  private void startRound() {
+    List<Waiter<Long>> round;
     synchronized (this) {
       round = waiters;
-      if (round.isEmpty()) {
-        requesting = false;
-        return;
-      }
       waiters = new ArrayList<>();
     }
+    pacer.recordOperations(round.size());
     Futures.addCallback(
         sequencer.requestTimestamp(latestTimestamp),
         grant -> {
           accept(grant);
           Long timestamp = grant.getTimestamp();
-          Dispatch.forEachIndex(scheduler, round.size(), i -> round.get(i).complete(timestamp));
-          scheduler.execute(this::requestNext);
+          endRound(round, result -> result.complete(timestamp));
         },
-        failure -> {
-          Dispatch.forEachIndex(
-              scheduler, round.size(), i -> round.get(i).completeExceptionally(failure));
-          scheduler.execute(this::requestNext);
-        });
+        failure -> endRound(round, result -> result.completeExceptionally(failure)));
+  }
+
+  private void endRound(List<Waiter<Long>> round, Consumer<CompletableFuture<Long>> completer) {
+    Waiter.completeAll(round, (result, index) -> completer.accept(result));
+    synchronized (this) {
+      requesting = !waiters.isEmpty();
+      if (!requesting) {
+        return;
+      }
+    }
+    scheduleRound();
   }
 
   private void accept(TimestampGrant grant) {

@@ -6,12 +6,14 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
 import io.listguard.server.replication.Leadership;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.PeerRequest;
 import io.listguard.server.transaction.proto.PeerResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -28,7 +30,11 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   /** Bounds how long an idle node takes to learn of a new partition leader. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
 
+  private static final Duration BUSY_BATCH_INTERVAL = Duration.ofMillis(16);
+  private static final int BUSY_WRITES_PER_SECOND = 1500;
+
   private final Scheduler scheduler;
+  private final Pacer batchPacer;
   private final TransactionConfig config;
   private final SequencerClient sequencerClient;
   private final TimestampSource timestamps;
@@ -44,8 +50,21 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     this.scheduler = scheduler;
     this.config = config;
     PeerTransport transport =
-        (nodeId, request, timeout) ->
-            nodeId == config.nodeId() ? handle(request) : peers.call(nodeId, request, timeout);
+        new PeerTransport() {
+          @Override
+          public CompletableFuture<PeerResponse> call(
+              int nodeId, PeerRequest request, Duration timeout) {
+            return nodeId == config.nodeId()
+                ? handle(request)
+                : peers.call(nodeId, request, timeout);
+          }
+
+          @Override
+          public Optional<TermReport> reportSequencerTerm() {
+            return peers.reportSequencerTerm();
+          }
+        };
+    batchPacer = new Pacer(scheduler, BUSY_BATCH_INTERVAL, BUSY_WRITES_PER_SECOND);
     sequencerClient = new SequencerClient(scheduler, config, transport);
     timestamps = new TimestampSource(scheduler, sequencerClient);
     partitionClient = new PartitionClient(scheduler, config, transport, timestamps);
@@ -112,7 +131,8 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               .setNodeId(config.nodeId())
               .build();
       var leader =
-          new PartitionLeader(leadership, term, scheduler, sequencerClient, timestamps, splitter);
+          new PartitionLeader(
+              leadership, term, scheduler, sequencerClient, timestamps, splitter, batchPacer);
       partitionLeaders.put(partition, leader);
       Periodic.ignoreResult(end.thenRun(() -> partitionLeaders.remove(partition, leader)));
       leader.start();

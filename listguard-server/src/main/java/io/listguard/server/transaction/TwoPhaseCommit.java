@@ -106,7 +106,9 @@ final class TwoPhaseCommit {
     Resolve resolve = Resolve.newBuilder().setTransactionId(id).setOutcome(outcome).build();
     for (int partition : chunkCounts.keySet()) {
       Periodic.ignoreResult(
-          partitions.write(partition, PartitionRequest.newBuilder().setResolve(resolve)));
+          partitions.write(
+              partition,
+              PartitionRequest.newBuilder().setBackground(background).setResolve(resolve)));
     }
   }
 }

@@ -16,7 +16,8 @@ class AdmissionQueueTest {
   private static PartitionCommand createCommand(PartitionCommand.Kind kind, long directoryId) {
     Update update =
         Update.newBuilder().addShards(ShardUpdate.newBuilder().setDirectoryId(directoryId)).build();
-    return new PartitionCommand(kind, update, batch -> {}, new CompletableFuture<>());
+    return new PartitionCommand(
+        kind, update, batch -> {}, new Waiter<>(Runnable::run, new CompletableFuture<>()));
   }
 
   private static PartitionCommand createWrite(long directoryId) {
@@ -59,7 +60,10 @@ class AdmissionQueueTest {
     Update update = Update.newBuilder().addShards(shard).build();
     var split =
         new PartitionCommand(
-            PartitionCommand.Kind.PREPARE, update, batch -> {}, new CompletableFuture<>());
+            PartitionCommand.Kind.PREPARE,
+            update,
+            batch -> {},
+            new Waiter<>(Runnable::run, new CompletableFuture<>()));
     queue.add(split, false);
 
     assertThat(queue.takeBatch()).startsWith(split);

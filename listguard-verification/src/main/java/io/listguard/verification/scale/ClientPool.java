@@ -70,7 +70,7 @@ final class ClientPool implements Closeable {
   }
 
   CompletableFuture<FileInfo> createFile(String path, byte[] content) {
-    return call(client -> client.putAsync(path, content, CreateOptions.EXCLUSIVE));
+    return startAttempt(client -> client.putAsync(path, content, CreateOptions.EXCLUSIVE), 1);
   }
 
   private <T> CompletableFuture<T> startAttempt(

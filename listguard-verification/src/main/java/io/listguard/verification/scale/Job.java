@@ -63,8 +63,9 @@ final class Job implements ListingTarget {
     return actual == digest.get();
   }
 
-  void retain() {
-    referenceCount.incrementAndGet();
+  /** Returns false if the job is already being deleted. */
+  boolean tryRetain() {
+    return referenceCount.updateAndGet(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   @Override

@@ -1,10 +1,11 @@
 package io.listguard.verification.scale;
 
+import com.google.common.collect.ImmutableList;
 import io.listguard.client.DeleteMode;
 import io.listguard.protocol.wire.OverlayRequest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
@@ -16,10 +17,10 @@ final class JobPipeline {
   private final Latencies latencies;
   private final int fileCount;
 
-  /** Oldest first. */
-  private final List<Job> catalog = new ArrayList<>();
+  /** Oldest first. Readers take no lock, which would delay the arrivals. */
+  private volatile ImmutableList<Job> catalog = ImmutableList.of();
 
-  private final List<String> removedFilePaths = new ArrayList<>();
+  private final List<String> removedFilePaths = new CopyOnWriteArrayList<>();
   private CompletableFuture<Job> writtenJob = new CompletableFuture<>();
   private CompletableFuture<Job> deletedJob = new CompletableFuture<>();
   private long createCount;
@@ -84,7 +85,7 @@ final class JobPipeline {
               latencies.recordSince("commit_" + fileCount, startNanos);
               job.state = Job.State.COMMITTED;
               synchronized (this) {
-                catalog.add(job);
+                catalog = ImmutableList.<Job>builder().addAll(catalog).add(job).build();
               }
               return checkRemoved(job, job.getTemporaryPath());
             });
@@ -102,7 +103,8 @@ final class JobPipeline {
         context.incrementCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
         return CompletableFuture.completedFuture(null);
       }
-      Job oldest = catalog.remove(0);
+      Job oldest = catalog.get(0);
+      catalog = catalog.subList(1, catalog.size());
       oldest.release();
       deletedJob = oldest.awaitRelease().thenCompose(unused -> sampleObjectKey(oldest));
     }
@@ -153,7 +155,7 @@ final class JobPipeline {
             });
   }
 
-  private synchronized CompletableFuture<Void> checkRemoved(Job job, String directory) {
+  private CompletableFuture<Void> checkRemoved(Job job, String directory) {
     removedFilePaths.add(directory + "/" + job.files.getName(0));
     return writers
         .find(client -> client.listAsync(directory))
@@ -164,20 +166,20 @@ final class JobPipeline {
   }
 
   /** Returns the path of a file that was renamed away or deleted. */
-  synchronized String chooseRemovedPath() {
+  String chooseRemovedPath() {
     return removedFilePaths.get(ThreadLocalRandom.current().nextInt(removedFilePaths.size()));
   }
 
   /** Chooses a job by Zipf's law with exponent 1, newest first. The caller releases it. */
-  synchronized Job retainPopularJob() {
+  Job retainPopularJob() {
+    List<Job> jobs = catalog;
     RandomGenerator random = ThreadLocalRandom.current();
     int rank;
     // Rejection sampling turns the log-uniform draw, whose weight is ln(1 + 1/rank), into 1/rank.
     do {
-      rank = Math.min(catalog.size(), (int) Math.pow(catalog.size() + 1, random.nextDouble()));
+      rank = Math.min(jobs.size(), (int) Math.pow(jobs.size() + 1, random.nextDouble()));
     } while (random.nextDouble() * rank * Math.log1p(1.0 / rank) > Math.log(2));
-    Job job = catalog.get(catalog.size() - rank);
-    job.retain();
-    return job;
+    Job job = jobs.get(jobs.size() - rank);
+    return job.tryRetain() ? job : retainPopularJob();
   }
 }

@@ -86,6 +86,11 @@ public class NightlyCommand extends ScenarioCommand {
     return getProfile().lag;
   }
 
+  @Override
+  boolean isFullSize() {
+    return getProfile() == NightlyProfile.FULL || getProfile() == NightlyProfile.ONE_MACHINE;
+  }
+
   private NightlyProfile getProfile() {
     return selectValue(null, profile, NightlyProfile.FULL);
   }

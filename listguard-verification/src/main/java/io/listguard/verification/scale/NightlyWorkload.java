@@ -21,6 +21,7 @@ final class NightlyWorkload {
   private static final double[] LISTING_SHARES = {0.4, 0.35, 0.18, 0.05, 0.02};
   private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
 
+  private static final int MAX_INLINE_CHECK_ENTRIES = 2000;
   static final int SIZE_CLASS_COUNT = FILE_SHARES.length;
 
   private record SizeClass(int fileCount, JobPipeline jobs, ChangingDirectory changing) {}
@@ -138,15 +139,19 @@ final class NightlyWorkload {
     int minVersion = target.getAcknowledgedVersion();
     return client
         .listAsync(target.getPath())
-        .thenAcceptAsync(
+        .thenCompose(
+            listing ->
+                listing.getEntryCount() <= MAX_INLINE_CHECK_ENTRIES
+                    ? CompletableFuture.completedFuture(listing)
+                    : CompletableFuture.supplyAsync(() -> listing, context.getScheduler()))
+        .thenAccept(
             listing -> {
               target.checkListing(minVersion, listing);
               latencies.recordSince(latencyName, scheduledNanos);
               listedEntryCount.add(listing.getEntryCount());
               firstListingByteCount.add(
                   latencyName.startsWith("first") ? listing.getByteCount() : 0);
-            },
-            context.getScheduler());
+            });
   }
 
   /** One lookup in twenty is of a file that was renamed away or deleted. */

@@ -27,6 +27,9 @@ final class OpenLoop {
     CompletableFuture<Void> start(int number, long scheduledNanos);
   }
 
+  /** A wake-up costs more than a call. The late start counts toward the call's latency. */
+  private static final long MIN_PARK_NANOS = 1_000_000;
+
   private static final long MAX_PARK_NANOS = 50_000_000;
 
   private final ScenarioContext context;
@@ -64,7 +67,7 @@ final class OpenLoop {
       long scheduledNanos = nextNanos;
       long delayNanos = scheduledNanos - System.nanoTime();
       if (delayNanos > 0) {
-        LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
+        LockSupport.parkNanos(Math.max(MIN_PARK_NANOS, Math.min(delayNanos, MAX_PARK_NANOS)));
         continue;
       }
       arrivalCount++;

@@ -32,9 +32,14 @@ import picocli.CommandLine.Spec;
 /** Runs one scenario on a cluster of its own, and reports its figures. */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class ScenarioCommand implements Callable<Integer> {
+  /** A growing heap touches new pages in collections, which then take up to a second in a VM. */
+  private static final String[] FULL_SIZE_JVM_OPTIONS = {
+    "-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-XX:ParallelGCThreads=8"
+  };
+
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Option(names = "--full", description = "Use the full sizes and 90 s of lag as defaults.")
+  @Option(names = "--full", description = "Use the full sizes, 90 s of lag and 4 GiB heaps.")
   private boolean full;
 
   @Option(names = "--max-lag", description = "The store's lag and the lag bound.")
@@ -57,6 +62,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
   /** Returns the cluster settings that the scenario needs. {@code --set} overrides them. */
   Map<String, String> getClusterSettings() {
     return Map.of();
+  }
+
+  boolean isFullSize() {
+    return full;
   }
 
   Duration getDefaultLag() {
@@ -99,10 +108,13 @@ abstract class ScenarioCommand implements Callable<Integer> {
     Duration lag = selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
     Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     ClusterBuilder builder =
-        LocalCluster.builder(outputDirectory)
-            .setGatewayCount(0)
-            .setMaxLag(lag)
-            .addJvmOptions(ProcessRole.INDEX, indexJvmOptions.toArray(String[]::new));
+        LocalCluster.builder(outputDirectory).setGatewayCount(0).setMaxLag(lag);
+    if (isFullSize()) {
+      builder
+          .addJvmOptions(ProcessRole.INDEX, FULL_SIZE_JVM_OPTIONS)
+          .addJvmOptions(ProcessRole.STORE, FULL_SIZE_JVM_OPTIONS);
+    }
+    builder.addJvmOptions(ProcessRole.INDEX, indexJvmOptions.toArray(String[]::new));
     getClusterSettings().forEach(builder::set);
     settings.forEach(builder::set);
 

@@ -1,0 +1,98 @@
+package io.listguard.server;
+
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.listguard.common.Scheduler;
+import io.listguard.common.SystemScheduler;
+import io.listguard.protocol.rpc.EventLoops;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/**
+ * The threads of an index node. A request stays on the event loop that read it. Timestamp rounds
+ * and log batches have threads of their own, so none of them queues behind the scans, encoding and
+ * reconciliation in the worker pool.
+ */
+final class NodeThreads implements Scheduler {
+  final EventLoops clientLoops;
+
+  /** Serve the connections from other nodes. */
+  final EventLoops peerLoops;
+
+  /** Sends the timestamp requests and Raft messages. */
+  final EventLoops controlLoop = new EventLoops("control", 1);
+
+  /** Send the peer requests of the worker pool, and large ones. */
+  final EventLoops bulkLoops;
+
+  private final SystemScheduler workers;
+  private final List<Executor> batchThreads = new ArrayList<>();
+  private final Executor timestampExecutor = controlLoop.listLoops().get(0);
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one instance.
+  private final ThreadLocal<Executor> callerExecutor = ThreadLocal.withInitial(() -> this);
+
+  NodeThreads(int coreCount) {
+    int half = Math.max(1, coreCount / 2);
+    workers = new SystemScheduler("worker", Math.max(2, coreCount));
+    clientLoops = new EventLoops("client", coreCount - coreCount / 2);
+    peerLoops = new EventLoops("peer", half);
+    bulkLoops = new EventLoops("bulk", Math.max(1, coreCount / 4));
+    var factory = new ThreadFactoryBuilder().setDaemon(true).setNameFormat("batch-%d").build();
+    for (int i = 0; i < half; i++) {
+      batchThreads.add(Executors.newSingleThreadExecutor(factory));
+    }
+    for (Executor thread :
+        Iterables.<Executor>concat(
+            clientLoops.listLoops(),
+            peerLoops.listLoops(),
+            controlLoop.listLoops(),
+            batchThreads)) {
+      thread.execute(() -> callerExecutor.set(thread));
+    }
+  }
+
+  @Override
+  public Executor getCallerExecutor() {
+    return callerExecutor.get();
+  }
+
+  @Override
+  public Executor getGroupExecutor(int groupId) {
+    return groupId == 0 ? timestampExecutor : batchThreads.get(groupId % batchThreads.size());
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    workers.execute(task);
+  }
+
+  @Override
+  public long nanoTime() {
+    return workers.nanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return workers.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return workers.getRandom();
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    return workers.schedule(delay, task);
+  }
+
+  @Override
+  public Timer scheduleSignal(Duration delay, Runnable task) {
+    return workers.scheduleSignal(delay, task);
+  }
+}
