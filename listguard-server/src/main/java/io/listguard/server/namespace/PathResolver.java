@@ -168,9 +168,18 @@ public final class PathResolver {
                   .getRow(DirectoryIds.getLinkPartition(id), getLinkKey(id), timestamp)
                   .thenApply(
                       row ->
-                          row.isPresent() && links.add(Rows.parse(ParentLink.parser(), row.get())));
+                          row.isPresent()
+                              && addLink(links, Rows.parse(ParentLink.parser(), row.get())));
             })
         .thenApply(unused -> links);
+  }
+
+  /** Concurrent renames, or a corrupt link, can lead back to an earlier link. */
+  private static boolean addLink(List<ParentLink> links, ParentLink link) {
+    if (links.contains(link)) {
+      throw new ConflictException("The parent links of " + link.getName() + " form a cycle");
+    }
+    return links.add(link);
   }
 
   private static long getTopmostId(long directoryId, List<ParentLink> links) {
