@@ -35,27 +35,34 @@ def read_source(class_name: str) -> str:
     return path.read_text()
 
 
+def apply_patches(rule_name: str, patches: str) -> dict[str, str]:
+    sources = {}
+    for class_name, old, new in re.findall(r"@ (.+)\n- (.+)\n\+(.*)", patches):
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", old)))
+        parts = re.split(pattern, sources.get(class_name) or read_source(class_name))
+        if len(parts) != 2:
+            raise SystemExit(f"{rule_name}: {class_name} has {len(parts) - 1} matches of: {old}")
+        sources[class_name] = new.join(parts)
+    return sources
+
+
 def parse_rules(selected_names: list[str]) -> list[Rule]:
     text = Path(__file__).with_name("rules.txt").read_text()
     sections = {
         name: (title, body)
         for name, title, body in re.findall(r"^\[(.+?)\] (.+)\n((?:.+\n)+)", text, re.M)
     }
-    rules = []
+    rules = {}
     for name in selected_names or sections:
         title, body = sections[name]
-        sources = {}
-        for class_name, old, new in re.findall(r"@ (.+)\n- (.+)\n\+(.*)", body):
-            pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", old)))
-            parts = re.split(pattern, sources.get(class_name) or read_source(class_name))
-            if len(parts) != 2:
-                raise SystemExit(f"{name}: {class_name} has {len(parts) - 1} matches of: {old}")
-            sources[class_name] = new.join(parts)
-        rules.append(Rule(name, title, sources))
-    return rules
+        rules[name] = Rule(name, title, apply_patches(name, body))
+        for partner in re.findall(r"^= (.+)", body, re.M):
+            pair = " + ".join(sorted((name, partner)))
+            rules[pair] = Rule(pair, "Both rules", apply_patches(pair, body + sections[partner][1]))
+    return list(rules.values())
 
 
-def run_without_rule(rule: Rule, seed_count: int) -> str:
+def run_without_rule(rule: Rule, seeds: range) -> str:
     """Returns the rule's row of the Markdown table."""
     with tempfile.TemporaryDirectory() as directory:
         for class_name, source in rule.patched_sources.items():
@@ -66,18 +73,20 @@ def run_without_rule(rule: Rule, seed_count: int) -> str:
             check=True,
         )
         run = subprocess.run(
-            ["timeout", str(60 + 3 * seed_count)]
+            ["timeout", str(60 + 3 * len(seeds))]
             + ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"]
+            + ["-XX:TieredStopAtLevel=1"]
             + ["-Dorg.slf4j.simpleLogger.log.io.listguard=off", "-cp", f"{directory}:{CLASS_PATH}"]
             + ["io.listguard.verification.simulation.SimulationRunner"]
-            + ["--threads=1", "--max-failures=1", "0", str(seed_count)],
+            + ["--threads=1", "--max-failures=1", f"--step={seeds.step}"]
+            + [str(seeds.start), str(len(seeds))],
             capture_output=True,
             text=True,
         )
     if failure := re.search(r"Seed (\d+) failed: (\w+)", run.stdout):
-        result = f"{int(failure[1]) + 1} | `{failure[2]}`"
+        result = f"{seeds.index(int(failure[1])) + 1} | `{failure[2]}`"
     elif run.returncode == 0:
-        result = f"over {seed_count} | none"
+        result = f"over {len(seeds)} | none"
     elif run.returncode == 124:
         result = "unknown | the run hangs"
     else:
@@ -96,7 +105,7 @@ def main() -> None:
     rules += parse_rules(arguments.rules)
     print("| name | removed rule | seeds | violation |\n| --- | --- | --- | --- |")
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        rows = [executor.submit(run_without_rule, rule, arguments.seeds) for rule in rules]
+        rows = [executor.submit(run_without_rule, rule, range(arguments.seeds)) for rule in rules]
         for row in as_completed(rows):
             print(row.result(), flush=True)
 

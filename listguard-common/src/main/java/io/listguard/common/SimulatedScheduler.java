@@ -94,6 +94,10 @@ public final class SimulatedScheduler implements Scheduler {
     return true;
   }
 
+  public long getScheduledTaskCount() {
+    return nextSequence;
+  }
+
   public void runFor(Duration duration) {
     runUntil(() -> false, duration);
   }

@@ -70,7 +70,7 @@ public final class TestBucket {
                       delayed ? world.getRandom().nextInt(MAX_REQUEST_DELAY_MILLIS) : 0))
               .thenCompose(this::delayRandomly)
               .thenCompose(unused -> applyListingDelay(method, arguments))
-              .thenCompose(unused -> invokeStore(method, arguments))
+              .thenCompose(unused -> invokeStore(store, method, arguments))
               .thenCompose(this::delayRandomly)
               .whenCompleteAsync((value, failure) -> {}, scheduler);
         });
@@ -108,7 +108,8 @@ public final class TestBucket {
         .thenApply(unused -> value);
   }
 
-  private CompletableFuture<?> invokeStore(Method method, Object[] arguments) {
+  public static CompletableFuture<?> invokeStore(
+      ObjectStore store, Method method, Object[] arguments) {
     try {
       return (CompletableFuture<?>) method.invoke(store, arguments);
     } catch (ReflectiveOperationException e) {

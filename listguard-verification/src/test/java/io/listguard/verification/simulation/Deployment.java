@@ -1,11 +1,15 @@
 package io.listguard.verification.simulation;
 
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.common.Units;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
@@ -19,6 +23,8 @@ import io.listguard.server.testing.SimulatedProcess;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.server.transaction.PeerTransport;
 import io.listguard.server.transaction.Rows;
+import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.verification.simulation.MessageGates.Message;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -29,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 final class Deployment {
   /** One run of a client process. */
   record Client(SimulatedProcess process, ListGuardClient api) {}
+
+  static final Duration HISTORY_RETENTION = Duration.ofSeconds(90);
 
   private static final Principal PRINCIPAL =
       Principal.newBuilder().setTokenId("simulation").build();
@@ -41,6 +49,7 @@ final class Deployment {
   final TestBucket bucket;
   final SimulatedCluster<RequestHandler> cluster;
   final OutcomeResolver outcomes;
+  final MessageGates gates = new MessageGates();
   private final Settings settings;
 
   Deployment(
@@ -55,7 +64,7 @@ final class Deployment {
         nodeSettings
             .with(NodeSettings.INCARNATION, "1")
             .with(NodeSettings.PARTITION_COUNT, String.valueOf(SimulatedCluster.PARTITION_COUNT))
-            .with(NodeSettings.HISTORY_RETENTION, "90s")
+            .with(NodeSettings.HISTORY_RETENTION, Units.formatDuration(HISTORY_RETENTION))
             .with(NodeSettings.LAG_BOUND, Units.formatDuration(lag))
             .with(NodeSettings.LONGEST_REQUEST, Units.formatDuration(longestRequest));
     cluster = new SimulatedCluster<>(world, this::startNode);
@@ -68,30 +77,62 @@ final class Deployment {
         new IndexServices(
             settings.with(NodeSettings.NODE_ID, String.valueOf(nodeId)),
             process,
-            peers,
+            (peerId, request, timeout) ->
+                gates.sendRequest(
+                    process, describeRequest(request), () -> peers.call(peerId, request, timeout)),
             () -> SimulatedCluster.NODE_IDS,
-            bucket.connect(process),
+            connectStore(process),
             new SimpleMeterRegistry());
     process.execute(services::start);
     return new SimulatedCluster.Node<>(
         process, services.getTransactions(), services.createHandler(handler -> handler));
   }
 
+  private static Message describeRequest(PeerRequest request) {
+    return Message.ofKind(
+        request.hasSequencer()
+            ? request.getSequencer().getBodyCase()
+            : request.getPartition().getBodyCase());
+  }
+
+  private ObjectStore connectStore(SimulatedProcess process) {
+    ObjectStore store = bucket.connect(process);
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) -> {
+          Object target = arguments == null ? "" : arguments[0];
+          String key =
+              target instanceof ListRequest listing
+                  ? listing.prefix()
+                  : target instanceof String objectKey ? objectKey : "";
+          return gates.sendRequest(
+              process,
+              new Message(method.getName(), key, false),
+              () -> TestBucket.invokeStore(store, method, arguments));
+        });
+  }
+
   /** With {@code singleNode}, the client knows only one node, and so keeps asking a deposed one. */
   Client startClient(int clientId, boolean singleNode, Duration timeout) {
+    return startClient(
+        clientId,
+        singleNode
+            ? List.of(world.getRandom().nextInt(ENDPOINTS.size()))
+            : SimulatedCluster.NODE_IDS,
+        timeout);
+  }
+
+  Client startClient(int clientId, List<Integer> nodeIds, Duration timeout) {
     var process = new SimulatedProcess(world);
     return new Client(
         process,
         ListGuardClient.builder()
-            .endpoints(
-                singleNode
-                    ? ENDPOINTS.get(world.getRandom().nextInt(ENDPOINTS.size()))
-                    : String.join(",", ENDPOINTS))
+            .endpoints(String.join(",", Lists.transform(nodeIds, ENDPOINTS::get)))
             .timeout(timeout)
             .scheduler(process)
             .transport(
                 address -> new SimulatedChannel(this, clientId, process, address.getPort() - 1))
-            .store(bucket.connect(process))
+            .store(connectStore(process))
             .build());
   }
 
@@ -106,12 +147,16 @@ final class Deployment {
         deployment.outcomes.addRequest(clientId, message.getMutation());
       }
       return deployment
-          .cluster
-          .sendClientRequest(
+          .gates
+          .sendRequest(
               client,
-              nodeId,
-              timeout,
-              node -> node.services().handle(PRINCIPAL, RpcMessage.of(message)))
+              Message.ofKind(message.getBodyCase()),
+              () ->
+                  deployment.cluster.sendClientRequest(
+                      client,
+                      nodeId,
+                      timeout,
+                      node -> node.services().handle(PRINCIPAL, RpcMessage.of(message))))
           .thenApply(
               reply ->
                   new RpcMessage<>(

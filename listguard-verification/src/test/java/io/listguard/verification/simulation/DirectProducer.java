@@ -49,21 +49,24 @@ final class DirectProducer {
           || filePaths.stream().anyMatch(file -> (path + "/").startsWith(file + "/"))) {
         continue;
       }
-      boolean marker = random.nextInt(6) == 0;
-      String key = path.substring(1) + (marker ? "/" : "");
-      for (int end = key.indexOf('/'); end > 0; end = key.indexOf('/', end + 1)) {
-        String directory = "/" + key.substring(0, end);
-        if (directoryPaths.add(directory)) {
-          history.addExisting(new Call.CreateDirectory(directory));
-        }
+      writeInitialObject(history, path.substring(1) + (random.nextInt(6) == 0 ? "/" : ""));
+    }
+  }
+
+  /** Writes a file or, if {@code key} ends in a slash, a directory marker. */
+  void writeInitialObject(History history, String key) {
+    for (int end = key.indexOf('/'); end > 0; end = key.indexOf('/', end + 1)) {
+      String directory = "/" + key.substring(0, end);
+      if (directoryPaths.add(directory)) {
+        history.addExisting(new Call.CreateDirectory(directory));
       }
-      if (marker) {
-        markerKeys.add(key);
-        bucket.putObject(key, "");
-      } else {
-        filePaths.add(path);
-        history.addExisting(new Call.Put(path, writeObject(key), false));
-      }
+    }
+    if (key.endsWith("/")) {
+      markerKeys.add(key);
+      bucket.putObject(key, "");
+    } else {
+      filePaths.add("/" + key);
+      history.addExisting(new Call.Put("/" + key, writeNewContent(key), false));
     }
   }
 
@@ -71,22 +74,30 @@ final class DirectProducer {
   void writeForeignObjects() {
     for (int i = 0; i < 3; i++) {
       String path = calls.generatePath(random);
-      if (!filePaths.contains(path)) {
-        foreignEtags.computeIfAbsent(path.substring(1), key -> writeObject(key).computeEtag());
+      if (!filePaths.contains(path) && !foreignEtags.containsKey(path.substring(1))) {
+        writeForeignObject(path.substring(1));
       }
     }
+  }
+
+  void writeForeignObject(String key) {
+    foreignEtags.put(key, writeNewContent(key).computeEtag());
   }
 
   boolean wasDeletedDirectly(String key) {
     return foreignObjectsRemoved && foreignEtags.containsKey(key);
   }
 
-  private Content writeObject(String key) {
+  private Content writeNewContent(String key) {
     Content content = calls.generateContent(random);
+    writeObject(key, content);
+    return content;
+  }
+
+  void writeObject(String key, Content content) {
     bucket.awaitRequest(
         store ->
             store.putObject(key, ByteBuffer.wrap(content.toBytes()), ObjectMetadata.EMPTY, null));
-    return content;
   }
 
   /**

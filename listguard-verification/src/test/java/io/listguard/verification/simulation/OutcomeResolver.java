@@ -25,11 +25,13 @@ import java.util.Map;
  * rule orders out, and it spares the checker a search that is exponential in their number.
  */
 final class OutcomeResolver {
-  private record SentRequest(int clientId, String path, long sentNanos) {
+  /** {@code fileLength} is -1 unless the request creates a file. */
+  private record SentRequest(int clientId, String path, long fileLength, long sentNanos) {
     boolean mayBelongTo(Operation operation) {
       return operation.clientId() == clientId
           && operation.call() instanceof Call.Mutation
           && operation.call().path().equals(path)
+          && fileLength == getFileLength(operation.call())
           && operation.startNanos() <= sentNanos + HISTORY_CLOCK_ERROR_NANOS
           && sentNanos <= operation.endNanos();
     }
@@ -68,7 +70,18 @@ final class OutcomeResolver {
             .add(id.getRandomHigh())
             .add(id.getRandomLow())
             .build(),
-        new SentRequest(clientId, target.getPath(), world.nanoTime()));
+        new SentRequest(
+            clientId,
+            target.getPath(),
+            request.hasCreateFile() ? request.getCreateFile().getFile().getLength() : -1,
+            world.nanoTime()));
+  }
+
+  private static long getFileLength(Call call) {
+    if (call instanceof Call.ConditionalPut put) {
+      return put.content().length();
+    }
+    return call instanceof Call.Put put ? put.content().length() : -1;
   }
 
   private void inspectBatch(RowBatch batch) {

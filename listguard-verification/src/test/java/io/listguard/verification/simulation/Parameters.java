@@ -5,10 +5,12 @@ import io.listguard.server.NodeSettings;
 import io.listguard.simulator.LagMode;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** What one seed varies. Each kind of fault is off in many runs, so that it cannot mask another. */
 record Parameters(
+    Optional<Race> race,
     Profile profile,
     LagMode lagMode,
     Duration lag,
@@ -39,20 +41,23 @@ record Parameters(
     LAG_PAST_BOUND
   }
 
-  static Parameters drawParameters(RandomGenerator random) {
+  static Parameters drawParameters(RandomGenerator random, Optional<Race> race) {
     Profile profile =
-        random.nextInt(4) > 0
+        race.isPresent() || random.nextInt(4) > 0
             ? Profile.MERGED
             : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
     return new Parameters(
+        race,
         profile,
         drawOne(random, LagMode.RANDOM, LagMode.WORST_CASE),
         /* lag= */ Duration.ofSeconds(drawOne(random, 4, 8, 12)),
         /* longestRequest= */ Duration.ofSeconds(drawOne(random, 1, 1, 8)),
-        /* splitThreshold= */ drawOne(random, 1, 2, 100),
+        /* splitThreshold= */ race.isPresent()
+            ? RaceDriver.SPLIT_THRESHOLD
+            : drawOne(random, 1, 2, 100),
         /* copyDelayPercent= */ drawOne(random, 0, 100),
         /* clientCount= */ random.nextInt(2, 6),
-        /* roundCount= */ random.nextInt(6, 20),
+        /* roundCount= */ race.isPresent() ? drawOne(random, 0, 0, 1, 4) : random.nextInt(6, 20),
         /* maxCallsPerRound= */ drawOne(random, 3, 30, 120),
         /* mutationPercent= */ drawOne(random, 15, 40, 70),
         /* importPercent= */ profile == Profile.MERGED ? drawOne(random, 0, 0, 4) : 0,

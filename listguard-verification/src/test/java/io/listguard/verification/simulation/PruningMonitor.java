@@ -1,6 +1,6 @@
 package io.listguard.verification.simulation;
 
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.s3api.S3Operation;
@@ -72,9 +72,15 @@ final class PruningMonitor {
           && Table.TOMBSTONE.contains(delete.key())) {
         long directoryId = Rows.getNumber(delete.key(), 0);
         String name = Rows.getText(delete.key(), 1);
+        var written = new MemoryRows();
+        written.apply(batch);
         if (DirectoryIds.isBacked(directoryId)
-            && isCheckedPrune(before, batch, directoryId, name)) {
-          checkPrune(backingPrefixes.get(directoryId) + name);
+            && isCheckedPrune(before, written, directoryId, name)) {
+          String key = backingPrefixes.get(directoryId) + name;
+          checkPrune(key);
+          if (readHeader(written, directoryId).getImportTimestamp() == 0) {
+            checkHeadRequest(key);
+          }
         }
       }
     }
@@ -82,17 +88,33 @@ final class PruningMonitor {
 
   /** A tombstone's row is also deleted when an entry replaces it, and when a split moves it. */
   private static boolean isCheckedPrune(
-      MemoryRows before, RowBatch batch, long directoryId, String name) {
-    var written = new MemoryRows();
-    written.apply(batch);
-    ByteString headerKey = Table.SHARD_HEADER.newKey().add(directoryId).build();
-    ShardHeader header = Rows.parse(ShardHeader.parser(), written.get(headerKey));
+      MemoryRows before, MemoryRows written, long directoryId, String name) {
+    ShardHeader header = readHeader(written, directoryId);
     return Stream.of(Table.ENTRY, Table.TOMBSTONE)
             .allMatch(
                 table -> written.get(table.newKey().add(directoryId).add(name).build()) == null)
-        && header.getSplitTimestamp()
-            == Rows.parse(ShardHeader.parser(), before.get(headerKey)).getSplitTimestamp()
+        && header.getSplitTimestamp() == readHeader(before, directoryId).getSplitTimestamp()
         && (directoryId == DirectoryIds.ROOT || header.getImportTimestamp() == 0);
+  }
+
+  private static ShardHeader readHeader(MemoryRows rows, long directoryId) {
+    return Rows.parse(
+        ShardHeader.parser(), rows.get(Table.SHARD_HEADER.newKey().add(directoryId).build()));
+  }
+
+  /** In a merged directory, a HEAD must also have missed the key since it was last written. */
+  private void checkHeadRequest(String key) {
+    boolean missed =
+        Lists.reverse(requests).stream()
+            .filter(request -> request.key().equals(key))
+            .takeWhile(request -> request.operation() != S3Operation.PUT)
+            .anyMatch(
+                request -> request.operation() == S3Operation.HEAD && request.resultCount() == 0);
+    if (!missed) {
+      violations.add(
+          new Violation(
+              Violation.Kind.PRUNED_WITHOUT_VERIFICATION, key + " was pruned without a HEAD"));
+    }
   }
 
   private void checkPrune(String key) {

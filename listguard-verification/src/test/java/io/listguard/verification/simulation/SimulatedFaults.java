@@ -8,6 +8,7 @@ import io.listguard.verification.history.AvailabilityChecker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -21,12 +22,14 @@ final class SimulatedFaults {
     ISOLATE_NODE,
     ISOLATE_ALL_NODES,
     RESTART_CLIENT,
-    PAUSE_CLIENT
+    PAUSE_CLIENT,
+    DELAY_MESSAGE_KINDS
   }
 
   private final SimulatedScheduler world;
   private final SimulatedCluster<?> cluster;
   private final TestBucket bucket;
+  private final MessageGates gates;
   private final SimulatedWorkload workload;
   private final Parameters parameters;
   private final RandomGenerator random;
@@ -38,6 +41,7 @@ final class SimulatedFaults {
     world = deployment.world;
     cluster = deployment.cluster;
     bucket = deployment.bucket;
+    gates = deployment.gates;
     random = world.getRandom();
     this.workload = workload;
     this.parameters = parameters;
@@ -60,7 +64,10 @@ final class SimulatedFaults {
     while (random.nextInt(100) < parameters.faultPercent()) {
       world.runFor(Parameters.drawDuration(random, 10, 50, 2000));
       injectFault(
-          random.nextBoolean() ? Kind.MOVE_LEADER : Parameters.drawOne(random, Kind.values()));
+          random.nextInt(3) > 0
+              ? Parameters.drawOne(
+                  random, Kind.MOVE_LEADER, Kind.MOVE_LEADER, Kind.DELAY_MESSAGE_KINDS)
+              : Parameters.drawOne(random, Kind.values()));
     }
     world.runFor(Duration.ofNanos(random.nextLong(parameters.maxRoundGap().toNanos())));
   }
@@ -70,7 +77,7 @@ final class SimulatedFaults {
     Duration duration =
         switch (kind) {
           // The longest of these outlast the history retention.
-          case PAUSE_NODE, ISOLATE_NODE, PAUSE_CLIENT ->
+          case PAUSE_NODE, ISOLATE_NODE, PAUSE_CLIENT, DELAY_MESSAGE_KINDS ->
               Parameters.drawDuration(random, 100, 3000, 40_000, 150_000);
           case ISOLATE_ALL_NODES -> Parameters.drawDuration(random, 10_000);
           default -> Duration.ZERO;
@@ -99,7 +106,22 @@ final class SimulatedFaults {
       }
       case RESTART_CLIENT -> workload.restartRandomClient();
       case PAUSE_CLIENT -> workload.pauseRandomClient(duration);
+      case DELAY_MESSAGE_KINDS -> delayMessageKinds(duration);
     }
+  }
+
+  /** Delays a random sixth of the kinds of requests and replies: a few messages, or all. */
+  private void delayMessageKinds(Duration duration) {
+    long salt = random.nextLong();
+    MessageGates.Gate gate =
+        gates.addGate(
+            message ->
+                new SplittableRandom(
+                            salt + 2L * message.kind().hashCode() + (message.reply() ? 1 : 0))
+                        .nextInt(6)
+                    == 0,
+            Parameters.drawOne(random, 1, 5, Integer.MAX_VALUE));
+    world.schedule(duration, gate::releaseMessages);
   }
 
   /** Injects no more faults, and runs until every pause and stall has ended. */

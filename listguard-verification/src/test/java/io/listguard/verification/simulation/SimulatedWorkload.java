@@ -22,9 +22,11 @@ import io.listguard.verification.history.Result;
 import io.listguard.verification.history.Violation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -136,6 +138,7 @@ final class SimulatedWorkload {
     private final int clientId = ++nextClientId;
     private final SimulatedProcess process;
     private final ListGuardClient api;
+    private final Queue<Call> pendingCalls = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
 
     Worker() {
@@ -206,10 +209,22 @@ final class SimulatedWorkload {
           call,
           () ->
               ClientCalls.executeCall(api, call)
-                  .whenComplete((result, failure) -> estimate.addResult(call, result)));
+                  .whenComplete((result, failure) -> addResult(call, result)));
+    }
+
+    private void addResult(Call call, Result result) {
+      estimate.addResult(call, result);
+      if (result instanceof Result.FoundFile file
+          && random.nextInt(200) < parameters.mutationPercent()) {
+        pendingCalls.add(
+            new Call.ConditionalPut(call.path(), calls.generateContent(random), file.etag()));
+      }
     }
 
     private Call generateCall() {
+      if (!pendingCalls.isEmpty()) {
+        return pendingCalls.remove();
+      }
       if (random.nextInt(100) >= parameters.mutationPercent()) {
         return preferSuccess(() -> calls.generateQuery(random));
       }

@@ -1,28 +1,21 @@
 package io.listguard.verification.simulation;
 
 import com.google.common.base.Preconditions;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
-import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.server.transaction.Table;
 import io.listguard.simulator.LoggedRequest;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.BucketChecker;
-import io.listguard.verification.history.Call;
-import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.History;
 import io.listguard.verification.history.LinearizabilityChecker;
-import io.listguard.verification.history.ListedEntry;
 import io.listguard.verification.history.Operation;
 import io.listguard.verification.history.RandomCalls;
 import io.listguard.verification.history.Result;
@@ -32,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** One run: load under faults, then recovery, then the checks of G1 to G8. The seed decides all. */
 final class Simulation {
@@ -50,10 +42,7 @@ final class Simulation {
     }
   }
 
-  private static final int INSPECTOR_ID = 0;
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(15);
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final long MAX_TASK_COUNT = 20_000_000;
 
   private final SimulatedScheduler world;
   private final Parameters parameters;
@@ -65,13 +54,15 @@ final class Simulation {
   private final PruningMonitor pruning;
   private final SimulatedWorkload workload;
   private final SimulatedFaults faults;
-  private final ListGuardClient inspector;
+  private final Inspector inspector;
+  private final RandomCalls calls = new RandomCalls("/");
+  private final Map<String, Long> counts = new TreeMap<>();
 
   private Simulation(long seed) {
     world = new SimulatedScheduler(seed);
-    parameters = Parameters.drawParameters(world.getRandom());
+    parameters = Parameters.drawParameters(world.getRandom(), Race.selectRace(seed));
     history = new History(world::nanoTime);
-    var calls = new RandomCalls("/");
+
     var bucket =
         new TestBucket(world, parameters.lag(), parameters.longestRequest(), this::recordRequest);
     bucket
@@ -90,18 +81,30 @@ final class Simulation {
             parameters.toNodeSettings());
     // The reconciler starts one lag bound after the cluster.
     world.runFor(parameters.lag().plusSeconds(3));
-    producer.writeInitialObjects(history);
+    if (parameters.race().isEmpty()) {
+      producer.writeInitialObjects(history);
+    }
     pruning =
         new PruningMonitor(deployment, parameters.lag(), requests, producer::wasDeletedDirectly);
     workload = new SimulatedWorkload(deployment, parameters, history, calls);
     faults = new SimulatedFaults(deployment, workload, parameters);
-    inspector = deployment.startClient(INSPECTOR_ID, /* singleNode= */ false, CALL_TIMEOUT).api();
+    inspector =
+        new Inspector(
+            world,
+            deployment
+                .startClient(Inspector.CLIENT_ID, /* singleNode= */ false, Inspector.CALL_TIMEOUT)
+                .api(),
+            history);
   }
 
   static Report runSeed(long seed) {
     var simulation = new Simulation(seed);
     try {
-      simulation.prepareProfile();
+      simulation.limitTaskCount();
+      simulation
+          .parameters
+          .race()
+          .ifPresentOrElse(race -> simulation.runRace(race, seed), simulation::prepareProfile);
       simulation.runLoad();
       simulation.checkRecovery();
     } catch (RuntimeException e) {
@@ -111,6 +114,15 @@ final class Simulation {
     return simulation.buildReport(seed);
   }
 
+  /** Ends a livelock, in which simulated time hardly advances. */
+  private void limitTaskCount() {
+    Preconditions.checkState(
+        world.getScheduledTaskCount() < MAX_TASK_COUNT,
+        "The run has scheduled over %s tasks",
+        MAX_TASK_COUNT);
+    world.schedule(Duration.ofMillis(500), this::limitTaskCount);
+  }
+
   private void recordRequest(LoggedRequest request) {
     requests.add(request);
     if (workload != null) {
@@ -118,15 +130,22 @@ final class Simulation {
     }
   }
 
+  private void runRace(Race race, long seed) {
+    boolean reached =
+        new RaceDriver(deployment, inspector, producer, calls, parameters.lag())
+            .runRace(race, seed);
+    counts.put(reached ? "races" : "races.missed." + race, 1L);
+  }
+
   private void prepareProfile() {
     if (parameters.profile() == Parameters.Profile.MERGED) {
       world.runFor(parameters.lag());
-      readBack();
+      inspector.readBack();
       return;
     }
     // The store may not list the objects yet, so the import must wait for them.
-    sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
-    awaitConvergence();
+    inspector.startImport();
+    inspector.awaitConvergence();
     if (parameters.profile() == Parameters.Profile.FOREIGN_OBJECTS) {
       producer.writeForeignObjects();
       world.runFor(parameters.lag());
@@ -146,22 +165,23 @@ final class Simulation {
   }
 
   private void checkRecovery() {
-    readBack();
+    inspector.readBack();
     if (parameters.profile() == Parameters.Profile.LAG_PAST_BOUND) {
       return;
     }
     producer.removeForeignObjects().ifPresent(violations::add);
     // An upload that its client gave up on may not be listed yet.
     world.runFor(parameters.longestRequest().plus(parameters.lag()));
-    awaitConvergence();
+    inspector.awaitConvergence();
     List<ObjectSummary> objects = producer.listCheckedObjects();
-    Listing listing = world.await(inspector.listAsync("/", ListOptions.RECURSIVE.withEtags()));
+    Listing listing =
+        world.await(inspector.client().listAsync("/", ListOptions.RECURSIVE.withEtags()));
     BucketChecker.checkObjects("", listing, objects).ifPresent(violations::add);
     checkRowCount(Table.TOMBSTONE, 0);
     checkRowCount(Table.ENTRY, listing.getEntryCount());
     checkRowCount(Table.PARENT_LINK, listing.stream().filter(ListingEntry::isDirectory).count());
     checkRowCount(Table.OWNED_OBJECT, deployment.bucket.getControl().listTruth("").size() - 1L);
-    readBack();
+    inspector.readBack();
   }
 
   private void checkRowCount(Table table, long maxRowCount) {
@@ -171,47 +191,6 @@ final class Simulation {
           new Violation(
               Violation.Kind.BUCKET_NOT_CONVERGED,
               "%s has %d rows; expected at most %d".formatted(table, rowCount, maxRowCount)));
-    }
-  }
-
-  /** Lists the namespace and reads every file. Without faults, each call must be answered. */
-  private void readBack() {
-    if (requireAnswer(new Call.ListDirectory("/", true)) instanceof Result.Listed listed) {
-      for (ListedEntry entry : listed.entries()) {
-        if (!entry.isDirectory()) {
-          requireAnswer(new Call.Read("/" + entry.name()));
-        }
-      }
-    }
-  }
-
-  @CanIgnoreReturnValue
-  private Result requireAnswer(Call call) {
-    Consumer<Result> recordResult = history.startCall(INSPECTOR_ID, call);
-    Result result = world.await(ClientCalls.executeCall(inspector, call));
-    recordResult.accept(result);
-    Preconditions.checkState(result.isAnswer(), "Without faults, %s gets %s", call, result);
-    return result;
-  }
-
-  @CanIgnoreReturnValue
-  private Backlog sendOverlay(OverlayRequest.Builder request) {
-    return world.await(inspector.sendOverlayAsync(request.build(), CALL_TIMEOUT)).getBacklog();
-  }
-
-  private void awaitConvergence() {
-    long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    while (true) {
-      Backlog backlog = sendOverlay(OverlayRequest.newBuilder().setGetBacklog("/"));
-      if (backlog.getConverged()) {
-        return;
-      }
-      Preconditions.checkState(
-          world.nanoTime() < deadlineNanos,
-          "The backlog after %s is %s",
-          RECOVERY_TIMEOUT,
-          backlog);
-      world.runFor(POLL_INTERVAL);
     }
   }
 
@@ -233,13 +212,13 @@ final class Simulation {
   }
 
   private Report buildReport(long seed) {
-    Map<String, Long> counts = new TreeMap<>();
     for (Operation operation : history.getOperations()) {
       if (operation.wasSent()) {
         counts.merge("calls", 1L, Long::sum);
         counts.merge("calls." + operation.result().getClass().getSimpleName(), 1L, Long::sum);
       }
     }
+    counts.put("tasks", world.getScheduledTaskCount());
     counts.put("faults", (long) faults.getEvents().size());
     counts.put("prunes", (long) pruning.getPruneCount());
     counts.put("simulated_seconds", Duration.ofNanos(world.nanoTime()).toSeconds());

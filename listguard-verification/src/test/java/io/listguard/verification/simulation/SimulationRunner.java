@@ -26,6 +26,9 @@ public final class SimulationRunner implements Callable<Integer> {
   @CommandLine.Parameters(index = "1", arity = "0..1", paramLabel = "SEED_COUNT")
   long seedCount = 1;
 
+  @CommandLine.Option(names = "--step", description = "The difference between consecutive seeds.")
+  long seedStep = 1;
+
   @CommandLine.Option(names = "--threads", description = "The number of concurrent seeds.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -76,7 +79,7 @@ public final class SimulationRunner implements Callable<Integer> {
 
   private synchronized OptionalLong takeSeed() {
     return startedCount < seedCount && failureCount < maxFailureCount
-        ? OptionalLong.of(firstSeed + startedCount++)
+        ? OptionalLong.of(firstSeed + seedStep * startedCount++)
         : OptionalLong.empty();
   }
 

@@ -11,16 +11,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 150;
-
-  /** Two copies of one file settle together. */
-  private static final long DOUBLE_SWITCH_SEED = 26_329;
+  private static final int SEED_COUNT = 300;
 
   @Test
   void fixedSeedsKeepEveryGuarantee() {
     Map<String, Long> totals = new ConcurrentHashMap<>();
     List<String> failures =
-        LongStream.concat(LongStream.range(0, SEED_COUNT), LongStream.of(DOUBLE_SWITCH_SEED))
+        LongStream.range(0, SEED_COUNT)
             .parallel()
             .mapToObj(Simulation::runSeed)
             .peek(
@@ -37,6 +34,12 @@ class SimulationTest {
     assertThat(totals.get("calls.Unknown")).isPositive();
     assertThat(totals.get("faults")).isGreaterThan(SEED_COUNT);
     assertThat(totals.get("prunes")).isGreaterThan(SEED_COUNT / 4);
+    // A race that waits for a message which is no longer sent tests nothing.
+    for (Race race : Race.values()) {
+      assertThat(totals.getOrDefault("races.missed." + race, 0L))
+          .as(race.name())
+          .isLessThan(SEED_COUNT / 4 / Race.values().length);
+    }
   }
 
   /** A second JVM has other identity hashes and another iteration order of Set.of and Map.of. */

@@ -1,0 +1,149 @@
+package io.listguard.verification.simulation;
+
+import static io.listguard.verification.simulation.RaceDriver.CLIENT_NODE;
+import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
+import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
+
+import io.listguard.client.CreateOptions;
+import io.listguard.client.StagedObject;
+import io.listguard.protocol.wire.Request;
+import io.listguard.server.transaction.proto.PartitionRequest;
+import io.listguard.server.transaction.proto.SequencerRequest;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Result;
+import io.listguard.verification.simulation.MessageGates.Gate;
+import io.listguard.verification.simulation.MessageGates.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The races between requests, transactions and leaders. */
+record IndexRaces(RaceDriver driver) {
+  private static final Message MUTATION = Message.ofKind(Request.BodyCase.MUTATION);
+  private static final Message COMMIT = Message.ofKind(SequencerRequest.BodyCase.COMMIT);
+
+  /** Old results and outcomes are deleted in steps, so this exceeds the retention by far. */
+  private static final Duration EXPIRY_TIME = Deployment.HISTORY_RETENTION.plusSeconds(50);
+
+  /** A mutation's first attempt arrives after its retry was applied and then undone. */
+  void delayClientRequest() {
+    String path = driver.paths.get(0);
+    Gate firstAttempt = driver.gates.delayNext(MUTATION);
+    driver.runCalls(new Call.CreateDirectory(path), new Call.Delete(path, false));
+    driver.awaitMessages(firstAttempt);
+    if (driver.takeVariantBit()) {
+      driver.splitRoot();
+    } else {
+      driver.world.runFor(EXPIRY_TIME);
+    }
+    firstAttempt.releaseMessages();
+    driver.awaitRoundTrips();
+  }
+
+  /** The partitions learn a committed transaction's outcome only after the history has expired. */
+  void delayResolution() {
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    driver.watchNamespace(1);
+    List<Message> outcomeMessages =
+        List.of(
+            Message.ofKind(PartitionRequest.BodyCase.RESOLVE),
+            Message.ofKind(SequencerRequest.BodyCase.ABORT),
+            Message.ofKind(SequencerRequest.BodyCase.GET_OUTCOME));
+    Gate outcomes = driver.gates.delayAll(outcomeMessages::contains);
+    driver.startCalls(new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+    driver.world.runFor(EXPIRY_TIME);
+    driver.awaitMessages(outcomes);
+    // The coordinator's delayed messages are lost with it.
+    driver.deployment.cluster.restartNode(CLIENT_NODE);
+    outcomes.releaseMessages();
+  }
+
+  /** A split starts between a transaction's prepare and its commit. */
+  void commitDuringSplit() {
+    driver.assignLeaders(1, 1);
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    Gate commit =
+        driver.suspendCalls(
+            COMMIT, new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+    driver.splitRoot();
+    commit.releaseMessages();
+  }
+
+  /** Pairs of directories are renamed into each other, and all commits arrive together. */
+  void commitCrossedRenames() {
+    driver.assignLeaders(1, 1);
+    List<Call> renames = new ArrayList<>();
+    for (String path : driver.paths) {
+      driver.runCalls(
+          new Call.CreateDirectory(path),
+          new Call.CreateDirectory(path + "/a"),
+          new Call.CreateDirectory(path + "/a.b"));
+      renames.add(new Call.Rename(path + "/a", path + "/a.b/a", false));
+      renames.add(new Call.Rename(path + "/a.b", path + "/a/a.b", false));
+    }
+    driver.suspendCalls(COMMIT, renames.toArray(Call[]::new)).releaseMessages();
+  }
+
+  /** A write reaches a node that leads again, while the registry still names its predecessor. */
+  void writeToUnregisteredLeader() {
+    String directory = driver.paths.get(0);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.startCalls(new Call.CreateDirectory(directory));
+    driver.awaitCalls();
+    Gate write =
+        driver.suspendCalls(
+            Message.ofKind(PartitionRequest.BodyCase.WRITE),
+            new Call.CreateDirectory(directory + "/a"));
+    driver.movePartitions(2);
+    Gate registration =
+        driver.gates.delayAll(Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM)::equals);
+    driver.movePartitions(1);
+    write.releaseMessages();
+    driver.awaitMessages(registration);
+    driver.startCalls(new Call.Lookup(directory + "/a"));
+    driver.awaitRoundTrips();
+    registration.releaseMessages();
+  }
+
+  /** A file's commit arrives after its staging object was collected. */
+  void delayUploadCommit() {
+    Gate commit = driver.suspendCalls(MUTATION, driver.generatePut(driver.paths.get(0)));
+    driver.waitUntil(() -> driver.listObjects(STAGING_PREFIX).isEmpty());
+    commit.releaseMessages();
+  }
+
+  /** A caller commits a staging key, which may be bound to its path, to a second path. */
+  void repeatUploadCommit() {
+    Call.Put first = driver.generatePut(driver.paths.get(0));
+    if (driver.takeVariantBit()) {
+      driver.runCalls(first);
+    } else {
+      String key =
+          driver.world.await(
+              driver.client.allocateStagingKeyAsync(CompletableFuture.completedFuture(null)));
+      driver.producer.writeObject(key, first.content());
+      startStagedCommit(first);
+      driver.awaitCalls();
+    }
+    driver.runCalls(new Call.CreateDirectory(TEMPORARY_PATH));
+    // Several directories, so that one is in another partition.
+    for (String path : driver.paths) {
+      driver.runCalls(new Call.CreateDirectory(TEMPORARY_PATH + path));
+      startStagedCommit(new Call.Put(TEMPORARY_PATH + path + "/a", first.content(), true));
+    }
+  }
+
+  private void startStagedCommit(Call.Put put) {
+    var object = driver.listObjects(STAGING_PREFIX).get(0);
+    var staged = new StagedObject(object.key(), object.size(), object.etag());
+    driver.startCall(
+        put,
+        () ->
+            driver
+                .client
+                .commitStagedAsync(put.path(), staged, CreateOptions.OVERWRITE)
+                .thenApply(unused -> new Result.Applied()));
+  }
+}

@@ -1,0 +1,69 @@
+package io.listguard.verification.simulation;
+
+import com.google.common.base.Preconditions;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.client.ListGuardClient;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.ClientCalls;
+import io.listguard.verification.history.History;
+import io.listguard.verification.history.ListedEntry;
+import io.listguard.verification.history.Result;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** A blocking client for the phases without random faults, in which each call must be answered. */
+record Inspector(SimulatedScheduler world, ListGuardClient client, History history) {
+  static final int CLIENT_ID = 0;
+  static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(15);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Lists the namespace and reads every file. */
+  void readBack() {
+    if (requireAnswer(new Call.ListDirectory("/", true)) instanceof Result.Listed listed) {
+      for (ListedEntry entry : listed.entries()) {
+        if (!entry.isDirectory()) {
+          requireAnswer(new Call.Read("/" + entry.name()));
+        }
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  Result requireAnswer(Call call) {
+    Consumer<Result> recordResult = history.startCall(CLIENT_ID, call);
+    Result result = world.await(ClientCalls.executeCall(client, call));
+    recordResult.accept(result);
+    Preconditions.checkState(result.isAnswer(), "Without faults, %s gets %s", call, result);
+    return result;
+  }
+
+  void startImport() {
+    sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+  }
+
+  @CanIgnoreReturnValue
+  private Backlog sendOverlay(OverlayRequest.Builder request) {
+    return world.await(client.sendOverlayAsync(request.build(), CALL_TIMEOUT)).getBacklog();
+  }
+
+  void awaitConvergence() {
+    long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (true) {
+      Backlog backlog = sendOverlay(OverlayRequest.newBuilder().setGetBacklog("/"));
+      if (backlog.getConverged()) {
+        return;
+      }
+      Preconditions.checkState(
+          world.nanoTime() < deadlineNanos,
+          "The backlog after %s is %s",
+          RECOVERY_TIMEOUT,
+          backlog);
+      world.runFor(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.listguard.verification.simulation;
+
+import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
+import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
+
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.Table;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.simulation.MessageGates.Gate;
+import io.listguard.verification.simulation.MessageGates.Message;
+import java.time.Duration;
+import java.util.List;
+
+/** The races between the index, the reconciler and the store. */
+final class StoreRaces {
+  private final RaceDriver driver;
+  private final String path;
+  private final String key;
+  private final String otherPath;
+  private final String sparePath;
+
+  StoreRaces(RaceDriver driver) {
+    this.driver = driver;
+    path = driver.paths.get(0);
+    key = path.substring(1);
+    otherPath = driver.paths.get(1);
+    sparePath = driver.paths.get(2);
+  }
+
+  /** LISTs arrive between the delete of a file's old object and the copy of its new one. */
+  void observeDuringOverwrite() {
+    driver.addStoreFiles(path);
+    driver.runCalls(new Call.CreateDirectory(otherPath));
+    Message listing = Message.ofListing(key);
+    Gate read = driver.suspendCalls(new Message("readObject", key, false), new Call.Read(path));
+    // A first attempt logs no refusal. The split makes it conflict.
+    Gate firstAttempt = driver.suspendCalls(listing, new Call.Rename(path, otherPath, false));
+    driver.splitRoot();
+    Gate observations = driver.gates.delayAll(listing::equals);
+    firstAttempt.releaseMessages();
+    driver.startCalls(new Call.Lookup(path), new Call.ListDirectory(path, false));
+    driver.awaitMessages(observations);
+    driver.runCalls(driver.generatePut(path));
+    driver.waitUntil(() -> !driver.hasObject(key));
+    if (driver.takeVariantBit()) {
+      driver.waitUntil(() -> driver.hasObject(key));
+    }
+    driver.world.runFor(driver.lag);
+    observations.releaseMessages();
+    read.releaseMessages();
+  }
+
+  /** LISTs show a file, and their replies arrive after its tombstone was pruned. */
+  void observeBeforePrune() {
+    driver.addStoreFiles(driver.takeVariantBit() ? path : path + "/a");
+    Gate replies =
+        driver.suspendCalls(
+            Message.ofListing(key).toReply(),
+            new Call.Lookup(path),
+            driver.takeVariantBit()
+                ? new Call.Rename(path, otherPath, false)
+                : new Call.CreateDirectory(path));
+    driver.runCalls(new Call.Delete(path, true));
+    driver.awaitPrunes();
+    replies.releaseMessages();
+  }
+
+  /** LISTs of a renamed directory's backing prefix arrive after a new directory has taken it. */
+  void observeReusedPrefix() {
+    driver.addStoreFiles(path + "/a");
+    Message listing = Message.ofListing(key + "/");
+    Gate beforeRename = driver.suspendCalls(listing, new Call.ListDirectory(path, false));
+    driver.runCalls(new Call.Rename(path, sparePath, false));
+    Gate betweenRenames = driver.suspendCalls(listing, new Call.ListDirectory(sparePath, false));
+    driver.runCalls(new Call.Rename(sparePath, otherPath, false));
+    Gate afterRename = driver.suspendCalls(listing, new Call.ListDirectory(otherPath, false));
+    Gate lookups =
+        driver.suspendCalls(
+            Message.ofListing(key + "/a.b"),
+            new Call.Lookup(otherPath + "/a.b"),
+            new Call.Delete(otherPath + "/a.b", false));
+    driver.runCalls(new Call.CreateDirectory(path), driver.generatePut(path + "/a.b"));
+    driver.waitUntil(() -> driver.hasObject(key + "/a.b"));
+    driver.world.runFor(driver.lag);
+    List.of(beforeRename, betweenRenames, afterRename, lookups).forEach(Gate::releaseMessages);
+  }
+
+  /** A client or another producer writes under a held prefix before the hold's scan. */
+  void delayHoldScan() {
+    driver.addStoreFiles(path + "/a");
+    boolean renamed = driver.takeVariantBit();
+    driver.runCalls(
+        renamed ? new Call.Rename(path, otherPath, false) : new Call.Delete(path, true));
+    Gate scan = driver.suspendCalls(Message.ofListing(key + "/"));
+    if (renamed) {
+      driver.runCalls(new Call.CreateDirectory(path), driver.generatePut(path + "/a.b"));
+    } else {
+      driver.producer.writeForeignObject(key + "/a.b");
+    }
+    driver.watchNamespace(3);
+    scan.releaseMessages();
+    driver.watchNamespace(3);
+  }
+
+  /** A node that is about to claim a key resumes after its file has left and the name is pruned. */
+  void delayClaim() {
+    driver.assignLeaders(1, 1);
+    boolean nested = driver.takeVariantBit();
+    if (nested) {
+      // In a fixed order, so that the id and the partition of the directory at path vary.
+      driver.paths.stream().sorted().map(Call.CreateDirectory::new).forEach(driver::runCalls);
+    }
+    String fileKey = nested ? key + "/a" : key;
+    driver.runCalls(driver.generatePut("/" + fileKey));
+    Gate reply = driver.suspendCalls(Message.ofListing(fileKey).toReply());
+    if (!nested) {
+      // The file's task stays in the first shard, where the rename does not rewrite it.
+      driver.splitRoot();
+    }
+    driver.runCalls(new Call.Rename(path, TEMPORARY_PATH, false));
+    if (nested) {
+      // A new leader would take over the file's task, on which the claim is conditional too.
+      driver.watchNamespace(6);
+    } else {
+      driver.world.runFor(driver.lag);
+      driver.movePartitions(2);
+      driver.awaitPrunes();
+    }
+    reply.releaseMessages();
+    driver.watchNamespace(2);
+  }
+
+  /** Another producer replaces a file's object just before the file is deleted. */
+  void overwriteOwnedObject() {
+    driver.addStoreFiles(path);
+    driver.importRoot();
+    driver.producer.writeForeignObject(key);
+    driver.world.runFor(Duration.ofSeconds(1));
+    driver.runCalls(new Call.Delete(path, false));
+    driver.watchNamespace(2);
+  }
+
+  /** The store omits an adopted object from an import's first check, or a copy from both. */
+  void hideObjectDuringImport() {
+    Call.Put put = driver.generatePut(path);
+    boolean copied = driver.takeVariantBit();
+    if (copied) {
+      driver.runCalls(put);
+    } else {
+      driver.producer.writeObject(key, put.content());
+      driver.inspector.history().addExisting(put);
+    }
+    driver.importRoot();
+    driver.deployment.bucket.deleteObject(key);
+    driver.inspector.startImport();
+    driver.waitUntil(() -> driver.deployment.cluster.countRows(Table.SLOT_TASK) > 0);
+    driver.watchNamespace(copied ? 4 : 0);
+    driver.producer.writeObject(key, put.content());
+    driver.inspector.awaitConvergence();
+  }
+
+  /** Each of two files occupies the other's natural key. */
+  void swapPaths() {
+    String suffix = driver.takeVariantBit() ? "" : "/a";
+    driver.addStoreFiles(path + suffix, otherPath + suffix);
+    driver.runCalls(
+        new Call.AtomicBatch(
+            List.of(
+                new Call.Rename(path, sparePath, false),
+                new Call.Rename(otherPath, path, false),
+                new Call.Rename(sparePath, otherPath, false))));
+  }
+
+  /** A blocked file has a task in two shards, and both of its staging copies settle together. */
+  void copyFileTwice() {
+    driver.addStoreFiles(path);
+    driver.importRoot();
+    driver.producer.writeForeignObject(otherPath.substring(1));
+    driver.world.runFor(driver.lag);
+    driver.runCalls(new Call.Rename(path, otherPath, false));
+    driver.splitRoot();
+    driver.runCalls(
+        new Call.Rename(otherPath, sparePath, false), new Call.Rename(sparePath, otherPath, false));
+    driver.waitUntil(() -> !driver.listObjects(STAGING_PREFIX).isEmpty());
+    driver.world.runFor(driver.lag);
+    for (int nodeId : SimulatedCluster.NODE_IDS) {
+      driver.deployment.cluster.getNode(nodeId).process().pause(Duration.ofSeconds(20));
+    }
+    driver.world.runFor(Duration.ofSeconds(25));
+  }
+}
