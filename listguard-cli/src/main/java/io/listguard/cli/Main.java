@@ -69,12 +69,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
+  static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine =
-        new CommandLine(new Main())
+        createRoot(arguments)
             .registerConverter(Duration.class, Main::parseDuration)
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
@@ -83,6 +83,20 @@ public final class Main {
             .setExecutionExceptionHandler(new FailureHandler());
     addHelpOptions(commandLine);
     return commandLine;
+  }
+
+  /** A client command gets a root of its own, because modelling all commands would dominate it. */
+  private static CommandLine createRoot(String[] arguments) {
+    Command root = Main.class.getAnnotation(Command.class);
+    for (Class<?> type : root.subcommands()) {
+      if (arguments.length > 0
+          && ClientCommand.class.isAssignableFrom(type)
+          && type.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return new CommandLine(CommandLine.Model.CommandSpec.create().name(root.name()))
+            .addSubcommand(type);
+      }
+    }
+    return new CommandLine(new Main());
   }
 
   private static Duration parseDuration(String text) {
