@@ -1,6 +1,7 @@
 package io.listguard.verification;
 
 import io.listguard.verification.scale.LargeDirectoryCommand;
+import io.listguard.verification.scale.NightCommand;
 import io.listguard.verification.scale.NightlyCommand;
 import picocli.CommandLine.Command;
 
@@ -9,5 +10,5 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measure a workload.",
     synopsisSubcommandLabel = "WORKLOAD",
-    subcommands = {NightlyCommand.class, LargeDirectoryCommand.class})
+    subcommands = {NightlyCommand.class, NightCommand.class, LargeDirectoryCommand.class})
 public final class BenchCommand {}

@@ -28,27 +28,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     Map<String, Double> totalsBefore = readTotals();
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
     long startNanos = System.nanoTime();
-    Map<String, OpenLoop> loops = new LinkedHashMap<>();
-    loops.put(
-        "listing_pair",
-        startLoop(
-            rates.listings / 2.0, (number, scheduledNanos) -> workload.listTwice(scheduledNanos)));
-    loops.put(
-        "lookup",
-        startLoop(rates.lookups, (number, scheduledNanos) -> workload.lookUpFile(number)));
-    loops.put(
-        "create", startLoop(rates.creates, (number, scheduledNanos) -> workload.createFile()));
-    loops.put(
-        "delete", startLoop(rates.deletes, (number, scheduledNanos) -> workload.deleteFile()));
-    loops.put("open", startLoop(rates.opens, (number, scheduledNanos) -> workload.readFile()));
-    loops.put(
-        "merged_listing",
-        startLoop(
-            rates.mergedListings, (number, scheduledNanos) -> workload.listMergedParent(number)));
-    loops.put(
-        "directory_change",
-        startLoop(
-            CHANGES_PER_SECOND, (number, scheduledNanos) -> workload.changeDirectory(number)));
+    Map<String, OpenLoop> loops = startLoops();
     context.waitUntil(
         Units.formatDuration(duration) + " at " + rates.listings + " listings/s have passed",
         () -> System.nanoTime() - startNanos > duration.toNanos());
@@ -79,6 +59,31 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     figures.put("dropped_call_count", droppedCount);
     figures.put("conditions_met", latenciesMet && droppedCount == 0 ? 1 : 0);
     return figures;
+  }
+
+  Map<String, OpenLoop> startLoops() {
+    Map<String, OpenLoop> loops = new LinkedHashMap<>();
+    loops.put(
+        "listing_pair",
+        startLoop(
+            rates.listings / 2.0, (number, scheduledNanos) -> workload.listTwice(scheduledNanos)));
+    loops.put(
+        "lookup",
+        startLoop(rates.lookups, (number, scheduledNanos) -> workload.lookUpFile(number)));
+    loops.put(
+        "create", startLoop(rates.creates, (number, scheduledNanos) -> workload.createFile()));
+    loops.put(
+        "delete", startLoop(rates.deletes, (number, scheduledNanos) -> workload.deleteFile()));
+    loops.put("open", startLoop(rates.opens, (number, scheduledNanos) -> workload.readFile()));
+    loops.put(
+        "merged_listing",
+        startLoop(
+            rates.mergedListings, (number, scheduledNanos) -> workload.listMergedParent(number)));
+    loops.put(
+        "directory_change",
+        startLoop(
+            CHANGES_PER_SECOND, (number, scheduledNanos) -> workload.changeDirectory(number)));
+    return loops;
   }
 
   private OpenLoop startLoop(double callsPerSecond, OpenLoop.Call call) {

@@ -86,6 +86,10 @@ final class OpenLoop {
     return arrivalCount - callCount;
   }
 
+  long getCompletedCount() {
+    return latencyMicros.getTotalCount();
+  }
+
   void stopArrivals() {
     stopped = true;
   }
