@@ -36,6 +36,7 @@ public final class EventLoops implements AutoCloseable {
 
   private final EventLoopGroup group;
   private final Map<EventLoop, TimeoutTicker> tickers = new ConcurrentHashMap<>();
+  private final Map<EventLoop, LargeReplyQueue> largeReplies = new ConcurrentHashMap<>();
 
   private static final class Shared {
     static final EventLoops INSTANCE =
@@ -61,6 +62,10 @@ public final class EventLoops implements AutoCloseable {
 
   EventLoopGroup getGroup() {
     return group;
+  }
+
+  LargeReplyQueue getLargeReplyQueue(EventLoop loop) {
+    return largeReplies.computeIfAbsent(loop, LargeReplyQueue::new);
   }
 
   TimeoutTicker getTicker(EventLoop loop) {

@@ -141,7 +141,8 @@ public final class RpcServer implements AutoCloseable {
               socket -> {
                 context.connections.add(socket);
                 socket.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
-                socket.pipeline().addLast(new ServerConnection(context, socket));
+                LargeReplyQueue largeReplies = eventLoops.getLargeReplyQueue(socket.eventLoop());
+                socket.pipeline().addLast(new ServerConnection(context, socket, largeReplies));
               });
       return new RpcServer(listener, context);
     }

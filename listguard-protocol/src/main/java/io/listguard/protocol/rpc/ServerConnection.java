@@ -32,6 +32,7 @@ final class ServerConnection extends FrameReader {
 
   private final RpcServer.Context server;
   private final Channel socket;
+  private final LargeReplyQueue largeReplies;
   private final FrameWriter writer;
   private final Future<?> handshakeTimeout;
   private @Nullable Principal principal;
@@ -39,9 +40,10 @@ final class ServerConnection extends FrameReader {
   private int callCount;
   private long lastPongNanos = System.nanoTime();
 
-  ServerConnection(RpcServer.Context server, Channel socket) {
+  ServerConnection(RpcServer.Context server, Channel socket, LargeReplyQueue largeReplies) {
     this.server = server;
     this.socket = socket;
+    this.largeReplies = largeReplies;
     this.writer = new FrameWriter(socket);
     this.handshakeTimeout =
         socket
@@ -156,6 +158,15 @@ final class ServerConnection extends FrameReader {
   }
 
   private void finishCall(
+      FrameHeader request, @Nullable RpcMessage<?> reply, @Nullable Throwable failure) {
+    if (reply != null && reply.attachments().size() >= LargeReplyQueue.MIN_ATTACHMENT_COUNT) {
+      largeReplies.addWrite(() -> writeResult(request, reply, null));
+    } else {
+      writeResult(request, reply, failure);
+    }
+  }
+
+  private void writeResult(
       FrameHeader request, @Nullable RpcMessage<?> reply, @Nullable Throwable failure) {
     releaseCapacity(request);
     if (reply != null) {

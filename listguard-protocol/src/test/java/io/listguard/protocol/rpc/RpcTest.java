@@ -15,11 +15,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -135,6 +137,27 @@ class RpcTest {
             unused -> channel.call(RpcService.PEER, request, StringValue.parser(), TIMEOUT));
 
     assertThat(replies.join()).hasSize(12).allMatch(request::equals);
+  }
+
+  @Test
+  void smallReplyOvertakesLargeOnes() {
+    var blocks = Collections.nCopies(LargeReplyQueue.MIN_ATTACHMENT_COUNT, ByteBuffer.allocate(9));
+    RpcChannel channel = openChannel("node");
+    List<Integer> order = new CopyOnWriteArrayList<>();
+    var replies =
+        Futures.runAll(
+            IntStream.range(0, 21).boxed().toList(),
+            number -> {
+              var request =
+                  new RpcMessage<>(StringValue.of("delay"), number == 10 ? List.of() : blocks);
+              return channel
+                  .call(RpcService.CLIENT, request, StringValue.parser(), TIMEOUT)
+                  .thenRun(() -> order.add(number));
+            });
+    sendText(channel, "echo").join();
+    serverLoops.getGroup().execute(() -> release.complete(null));
+    replies.join();
+    assertThat(order).hasSize(21).startsWith(10);
   }
 
   @Test
