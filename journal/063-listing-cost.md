@@ -36,6 +36,6 @@ on the scheduler; the gain was not measured.
 
 ## Not tried yet
 
-- Have each shard's leader return encoded blocks instead of whole slots.
+- Have each shard's leader return encoded blocks instead of whole slots. (Done in entry 065.)
 - Validate a split directory with one message per node instead of one per shard.
 - Let recursive listings reuse the cached blocks of leaf directories.

@@ -1,3 +1,4 @@
+import com.google.common.io.MoreFiles;
 import com.sun.management.OperatingSystemMXBean;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
@@ -5,7 +6,9 @@ import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -120,11 +123,17 @@ public final class ListingLoad {
     return count;
   }
 
-  private static long readServerCpuNanos(LocalCluster cluster) {
-    return cluster.getProcesses(ProcessRole.INDEX).stream()
-        .map(node -> node.findHandle().orElseThrow().info().totalCpuDuration())
-        .mapToLong(duration -> duration.orElseThrow().toNanos())
-        .sum();
+  /** Leaves out the compiler threads, which need minutes to finish on a busy machine. */
+  private static long readServerCpuNanos(LocalCluster cluster) throws IOException {
+    long nanos = 0;
+    for (var node : cluster.getProcesses(ProcessRole.INDEX)) {
+      for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + node.findHandle().orElseThrow().pid(), "task"))) {
+        if (!Files.readString(thread.resolve("comm")).contains("Compiler")) {
+          nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ")[0]);
+        }
+      }
+    }
+    return nanos;
   }
 
   private static long readClientCpuNanos() {

@@ -129,10 +129,11 @@ final class MergedReader {
     private CompletableFuture<Void> replaceIndexedNames(long directoryId) {
       var range = new KeyRange(namePrefix, "");
       return removeDeletedNames(directoryId)
-          .thenCombine(
+          .thenCombineAsync(
               scanner.openScan(
                   directoryId, range, /* includeEtags= */ true, timestamp, Integer.MAX_VALUE),
-              (unused, scan) -> scan)
+              (unused, scan) -> scan,
+              scheduler)
           .thenCompose(scan -> scan.forEachChild(child -> children.put(child.getName(), child)));
     }
 
