@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.listguard</groupId>
-      <artifactId>listguard-common</artifactId>
+      <artifactId>listguard-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

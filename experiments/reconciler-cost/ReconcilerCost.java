@@ -1,15 +1,21 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.s3api.S3Operation;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.StagingKeySuffix;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UploadLease;
+import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedGroup;
 import io.listguard.server.transaction.proto.PeerRequest;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +30,7 @@ public final class ReconcilerCost {
       new TreeMap<>(Map.of(10, 100, 100, 90, 1000, 30, 10_000, 6, 100_000, 1));
 
   private static final int FILE_COUNT = 200_000;
+  private static final String ETAG = Hashing.md5().hashBytes(new byte[1]).toString();
   private static final Map<String, Long> COUNTS = new TreeMap<>();
   private static final ReconcilerFixture FIXTURE =
       new ReconcilerFixture(1, 2048, Map.of(), store -> {});
@@ -93,6 +100,7 @@ public final class ReconcilerCost {
     if (create) {
       FIXTURE.createDirectory(path);
     }
+    ObjectStore store = FIXTURE.bucket.connect(FIXTURE.world);
     UploadLease lease = FIXTURE.requestLease(0);
     var parent = FIXTURE.awaitCall(node -> node.namespace().resolve(NamespacePath.parse(path)));
     for (List<Integer> numbers : Lists.partition(IntStream.range(0, fileCount).boxed().toList(), 200)) {
@@ -109,7 +117,12 @@ public final class ReconcilerCost {
                     .setTimestamp(timestamp)
                     .setRandomLow(FIXTURE.world.getRandom().nextLong());
                 if (create) {
-                  var file = FIXTURE.stageObject(lease, "x", NamespacePath.parse(path + name));
+                  var boundPath = NamespacePath.parse(path + name);
+                  String key =
+                      lease.getKeyPrefix()
+                          + StagingKeySuffix.createSuffix(FIXTURE.world.getRandom(), boundPath);
+                  store.putObject(key, ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null);
+                  var file = FileEntry.newBuilder().setObjectKey(key).setLength(1).setEtag(ETAG);
                   request.getCreateFileBuilder().setTarget(target).setFile(file);
                 } else {
                   request.getDeleteBuilder().setTarget(target);

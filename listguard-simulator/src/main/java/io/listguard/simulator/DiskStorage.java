@@ -40,6 +40,10 @@ final class DiskStorage implements ShardStorage {
     Options options =
         new Options()
             .setCreateIfMissing(true)
+            // Waking the other writers of a group costs more than inserting their single keys.
+            .setAllowConcurrentMemtableWrite(false)
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(0.02)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()

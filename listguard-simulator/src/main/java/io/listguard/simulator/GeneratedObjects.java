@@ -50,10 +50,13 @@ public record GeneratedObjects(long objectCount, long seed) {
         (int) fileCount);
   }
 
-  public String getKey(long index) {
+  private Directory findDirectory(long index) {
     int position = Arrays.binarySearch(DIRECTORY_STARTS, (int) (index % FILES_PER_TABLE));
-    Directory directory =
-        getDirectory(index / FILES_PER_TABLE, position >= 0 ? position : -position - 2);
+    return getDirectory(index / FILES_PER_TABLE, position >= 0 ? position : -position - 2);
+  }
+
+  public String getKey(long index) {
+    Directory directory = findDirectory(index);
     RandomGenerator random = createRandom(~directory.firstIndex());
     return directory.prefix()
         + "part-"
@@ -94,6 +97,24 @@ public record GeneratedObjects(long objectCount, long seed) {
       }
     }
     return low;
+  }
+
+  /**
+   * Returns the index of the first key after those under {@code prefix}, given that none before
+   * {@code minIndex} is.
+   */
+  long skipPrefix(ByteString prefix, long minIndex) {
+    if (minIndex == objectCount) {
+      return minIndex;
+    }
+    Directory directory = findDirectory(minIndex);
+    if (directory.prefix().equals(prefix.toStringUtf8())) {
+      return directory.firstIndex() + directory.fileCount();
+    }
+    ByteString endKey = Keys.getPrefixEnd(prefix);
+    return Keys.ORDER.compare(ByteString.copyFromUtf8(directory.prefix()), endKey) > 0
+        ? minIndex
+        : findCeiling(endKey);
   }
 
   @Nullable StoredObject findObject(ByteString key) {

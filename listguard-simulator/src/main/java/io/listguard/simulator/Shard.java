@@ -1,6 +1,8 @@
 package io.listguard.simulator;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
@@ -42,6 +44,7 @@ final class Shard {
   private final FaultInjector faults;
   private final Striped<Lock> locks = Striped.lock(256);
   private final Map<ByteString, Long> absenceExpiries = new ConcurrentHashMap<>();
+  private final ListMultimap<Long, ByteString> unsettledKeysBySecond = ArrayListMultimap.create();
 
   Shard(
       int shardIndex,
@@ -174,12 +177,29 @@ final class Shard {
         (write.getKeepChunks() ? KeyHistory.newBuilder() : history.toBuilder())
             .addVersions(version)
             .build());
-    long lagMillis = Math.max(version.getListSettleMillis(), version.getReadSettleMillis()) - now;
-    if (lagMillis > 0 && (history.getVersionsCount() > 0 || !write.hasObject())) {
-      scheduler.schedule(
-          Duration.ofMillis(lagMillis + 10),
-          () -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
+    long settleMillis = Math.max(version.getListSettleMillis(), version.getReadSettleMillis());
+    if (settleMillis > now && (history.getVersionsCount() > 0 || !write.hasObject())) {
+      scheduleCleanup(key, settleMillis);
     }
+  }
+
+  /** The keys that settle in one second share a timer. */
+  private synchronized void scheduleCleanup(ByteString key, long settleMillis) {
+    long second = settleMillis / 1000 + 1;
+    if (!unsettledKeysBySecond.containsKey(second)) {
+      scheduler.schedule(
+          Duration.ofMillis(second * 1000 + 10 - scheduler.currentTimeMillis()),
+          () -> cleanUpKeys(second));
+    }
+    unsettledKeysBySecond.put(second, key);
+  }
+
+  private void cleanUpKeys(long second) {
+    List<ByteString> keys;
+    synchronized (this) {
+      keys = unsettledKeysBySecond.removeAll(second);
+    }
+    keys.forEach(key -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
   }
 
   private void drawLags(KeyVersion.Builder version, ByteString key, boolean newKey) {
@@ -224,13 +244,11 @@ final class Shard {
     ByteString position =
         Collections.max(List.of(range.getPrefix(), range.getStartKey()), Keys.ORDER);
     long generatedIndex = generated.findCeiling(position);
+    ByteString generatedKey = getGeneratedKey(generatedIndex, endKey);
     try (ShardStorage.Cursor cursor = storage.openCursor(endKey)) {
       for (int scannedCount = 0; ; scannedCount++) {
         Map.Entry<ByteString, KeyHistory> stored = cursor.advanceTo(position);
-        ByteString generatedKey =
-            generatedIndex < generated.objectCount()
-                ? ByteString.copyFromUtf8(generated.getKey(generatedIndex))
-                : endKey;
+
         if (stored != null && Keys.ORDER.compare(stored.getKey(), generatedKey) > 0) {
           stored = null;
         }
@@ -250,7 +268,8 @@ final class Shard {
         if (commonPrefix != null) {
           page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
           position = Keys.getPrefixEnd(commonPrefix);
-          generatedIndex = generated.findCeiling(position);
+          generatedIndex = generated.skipPrefix(commonPrefix, generatedIndex);
+          generatedKey = getGeneratedKey(generatedIndex, endKey);
           continue;
         }
         if (object != null) {
@@ -264,9 +283,17 @@ final class Shard {
                           .setLastModifiedSeconds(object.getLastModifiedSeconds())));
         }
         position = Keys.getSuccessor(key);
-        generatedIndex += key.equals(generatedKey) ? 1 : 0;
+        if (key.equals(generatedKey)) {
+          generatedKey = getGeneratedKey(++generatedIndex, endKey);
+        }
       }
     }
+  }
+
+  private ByteString getGeneratedKey(long index, ByteString endKey) {
+    return index < generated.objectCount()
+        ? ByteString.copyFromUtf8(generated.getKey(index))
+        : endKey;
   }
 
   private static @Nullable ByteString findCommonPrefix(KeyRange range, ByteString key) {

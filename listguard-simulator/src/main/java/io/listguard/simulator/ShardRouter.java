@@ -11,6 +11,7 @@ import io.listguard.simulator.proto.ListedKey;
 import io.listguard.simulator.proto.ShardRequest;
 import io.listguard.simulator.proto.ShardResponse;
 import io.listguard.simulator.proto.StoredObject;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -55,24 +56,38 @@ record ShardRouter(
 
   /** Merges one page from every shard. */
   CompletableFuture<ShardResponse> listKeys(KeyRange range, boolean consistent) {
-    int shardLimit =
-        range.getDelimiter().isEmpty()
-            ? Math.min(range.getLimit(), range.getLimit() / shardCount + 64)
-            : range.getLimit();
+    int shardLimit = Math.min(range.getLimit(), range.getLimit() / shardCount + 64);
+    // Each shard has its share of the keys, but may have every common prefix.
+    return listKeys(range, consistent, shardLimit)
+        .thenCompose(
+            page -> {
+              boolean partial =
+                  page.getListedCount() < range.getLimit() && !page.getResumeKey().isEmpty();
+              return partial && shardLimit < range.getLimit() && !range.getDelimiter().isEmpty()
+                  ? listKeys(range, consistent, range.getLimit())
+                  : CompletableFuture.completedFuture(page);
+            });
+  }
+
+  private CompletableFuture<ShardResponse> listKeys(
+      KeyRange range, boolean consistent, int shardLimit) {
     var request =
         ShardRequest.newBuilder()
             .setConsistent(consistent)
             .setList(range.toBuilder().setLimit(shardLimit));
+    if (shardCount == 1) {
+      return send(0, request);
+    }
     return Futures.mapAll(
             IntStream.range(0, shardCount).boxed().toList(), shard -> send(shard, request))
         .thenApply(
             responses -> {
-              NavigableMap<ByteString, ListedKey> merged = new TreeMap<>(Keys.ORDER);
+              NavigableMap<byte[], ListedKey> merged = new TreeMap<>(Arrays::compareUnsigned);
               responses.forEach(
                   response ->
                       response
                           .getListedList()
-                          .forEach(listed -> merged.put(listed.getKey(), listed)));
+                          .forEach(listed -> merged.put(listed.getKey().toByteArray(), listed)));
               var page = ShardResponse.newBuilder();
               responses.stream()
                   .map(ShardResponse::getResumeKey)
@@ -81,7 +96,7 @@ record ShardRouter(
                   .ifPresent(
                       key -> {
                         page.setResumeKey(key);
-                        merged.tailMap(key).clear();
+                        merged.tailMap(key.toByteArray()).clear();
                       });
               for (ListedKey listed : merged.values()) {
                 if (page.getListedCount() == range.getLimit()) {

@@ -11,6 +11,7 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.s3api.S3Backend;
+import io.listguard.s3api.S3Backend.WriteCondition;
 import io.listguard.s3api.S3Exception;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.proto.KeyRange;
@@ -56,6 +57,11 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public <T> CompletableFuture<T> intercept(
       S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+    if (operation == S3Operation.DELETE_OBJECTS) {
+      // A thousand writes would hold up the other connections of the network thread.
+      return CompletableFuture.completedFuture(request)
+          .thenComposeAsync(deletes -> faults.run(operation, key, deletes), scheduler);
+    }
     return faults.run(operation, key, request);
   }
 

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /** One process of the simulated store. It holds one shard and answers requests for all keys. */
 public final class Simulator {
   private final Settings settings;
-  private final Scheduler scheduler =
-      new SystemScheduler("simulator", Runtime.getRuntime().availableProcessors());
+  private final Scheduler scheduler;
+  private final EventLoops eventLoops;
   private final int shardIndex;
   private final FaultInjector faults;
   private final SimulatorControl peers;
@@ -43,9 +43,12 @@ public final class Simulator {
 
   Simulator(Settings settings) throws IOException {
     this.settings = settings;
+    int threadCount = settings.get(SimulatorSettings.THREAD_COUNT);
+    scheduler = new SystemScheduler("simulator", threadCount);
+    eventLoops = new EventLoops("network", threadCount);
     shardIndex = settings.get(SimulatorSettings.SHARD_INDEX);
     faults = new FaultInjector(scheduler, settings);
-    peers = SimulatorControl.connect(settings);
+    peers = SimulatorControl.connect(settings, eventLoops);
     router = new ShardRouter(settings.get(SimulatorSettings.PEERS).size(), this::route);
     shard =
         new Shard(
@@ -57,13 +60,11 @@ public final class Simulator {
   }
 
   void start() throws IOException {
-    RpcServer.builder(EventLoops.getShared(), this::authenticatePeer)
+    RpcServer.builder(eventLoops, this::authenticatePeer)
         .addService(
             RpcService.PEER,
             ShardRequest.parser(),
-            (principal, request) ->
-                CompletableFuture.supplyAsync(
-                    () -> RpcMessage.of(shard.handle(request.message())), scheduler))
+            (principal, request) -> route(shardIndex, request.message()).thenApply(RpcMessage::of))
         .start(settings.get(SimulatorSettings.PEERS).get(shardIndex));
     var account =
         new S3Server.Account(
@@ -72,15 +73,16 @@ public final class Simulator {
             settings.get(S3Config.SECRET_KEY));
     var bucket = new SimulatedBucket(router, scheduler, faults, openRequestLog());
     var server =
-        new S3Server(
-            EventLoops.getShared(), settings.get(SimulatorSettings.ADDRESS), null, account, bucket);
+        new S3Server(eventLoops, settings.get(SimulatorSettings.ADDRESS), null, account, bucket);
     LoggerFactory.getLogger(Simulator.class)
         .info("Serving bucket {} on port {}", account, server.getPort());
   }
 
   private CompletableFuture<ShardResponse> route(int target, ShardRequest request) {
     if (target != shardIndex) {
-      return peers.send(target, request);
+      CompletableFuture<ShardResponse> response = peers.send(target, request);
+      // Merging and formatting a page would hold up the network thread for milliseconds.
+      return request.hasList() ? response.thenApplyAsync(page -> page, scheduler) : response;
     }
     return request.hasReadKey() || request.hasWrite()
         ? CompletableFuture.completedFuture(shard.handle(request))

@@ -36,9 +36,12 @@ public final class SimulatorControl implements AutoCloseable {
 
   /** Connects with the settings of any simulator process. */
   public static SimulatorControl connect(Settings settings) {
+    return connect(settings, EventLoops.getShared());
+  }
+
+  static SimulatorControl connect(Settings settings, EventLoops eventLoops) {
     var transport =
-        new NettyTransport(
-            EventLoops.getShared(), settings.get(S3Config.SECRET_KEY), null, CALL_TIMEOUT);
+        new NettyTransport(eventLoops, settings.get(S3Config.SECRET_KEY), null, CALL_TIMEOUT);
     List<RpcChannel> channels =
         settings.get(SimulatorSettings.PEERS).stream().map(transport::openChannel).toList();
     var router =

@@ -22,6 +22,13 @@ public final class SimulatorSettings {
           "The peer and control address of every simulator process. Their number is fixed.");
   public static final Setting<Integer> SHARD_INDEX =
       Setting.ofInt("simulator.index", 0, 0, 1023, "This process's position in `simulator.peers`.");
+  public static final Setting<Integer> THREAD_COUNT =
+      Setting.ofInt(
+          "simulator.threads",
+          3,
+          1,
+          256,
+          "The number of network threads, and of threads for listings and batch deletes.");
   public static final Setting<Path> DATA_DIRECTORY =
       Setting.ofPath("simulator.data-directory", "data", "Holds the objects and `requests.log`.");
   public static final Setting<Boolean> LOG_REQUESTS =
@@ -114,6 +121,7 @@ public final class SimulatorSettings {
               PEERS,
               SHARD_INDEX,
               DATA_DIRECTORY,
+              THREAD_COUNT,
               LOG_REQUESTS,
               GENERATED_OBJECTS,
               GENERATED_SEED)

@@ -1,23 +1,22 @@
 package io.listguard.objectstore.s3;
 
+import io.listguard.protocol.rpc.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -26,7 +25,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -42,7 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keep-alive HTTP/1.1 connections to one endpoint. All pools of a JVM share their daemon threads.
+ * Keep-alive HTTP/1.1 connections to one endpoint. They use the shared {@link EventLoops}.
  *
  * <p>Invariant: a request is written at most once, and its listener gets exactly one last call.
  */
@@ -52,13 +50,11 @@ final class HttpConnectionPool implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 15;
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int MAX_READ_BYTES = 256 << 10;
-  private static final int THREAD_COUNT =
-      Math.min(8, (Runtime.getRuntime().availableProcessors() + 1) / 2);
-  private static final EventLoopGroup EVENT_LOOPS =
-      new MultiThreadIoEventLoopGroup(
-          THREAD_COUNT,
-          new DefaultThreadFactory("listguard-s3", /* daemon= */ true),
-          NioIoHandler.newFactory());
+
+  /** This many small requests in a row use one event loop, so that a burst wakes one thread. */
+  private static final int SMALL_REQUEST_RUN_LENGTH = 128;
+
+  private static final int MAX_SMALL_BODY_BYTES = 16 << 10;
 
   /** Receives one response on an event loop. */
   interface ResponseListener {
@@ -78,7 +74,7 @@ final class HttpConnectionPool implements AutoCloseable {
   private final int port;
   private final @Nullable SslContext tls;
   private final List<Shard> shards = new ArrayList<>();
-  private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicInteger rotation = new AtomicInteger();
   private volatile boolean closed;
 
   HttpConnectionPool(URI endpoint) {
@@ -93,11 +89,25 @@ final class HttpConnectionPool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    EVENT_LOOPS.forEach(loop -> shards.add(new Shard((EventLoop) loop)));
+    EventLoops.getShared().getGroup().forEach(loop -> shards.add(new Shard((EventLoop) loop)));
+  }
+
+  /** Prefers the caller's own event loop, which needs no wake-up. */
+  private Shard chooseShard(FullHttpRequest request) {
+    for (Shard shard : shards) {
+      if (shard.loop.inEventLoop() && shard.waiting.isEmpty()) {
+        return shard;
+      }
+    }
+    boolean small =
+        !request.method().equals(HttpMethod.GET)
+            && request.content().readableBytes() <= MAX_SMALL_BODY_BYTES;
+    int position = rotation.addAndGet(small ? 1 : SMALL_REQUEST_RUN_LENGTH);
+    return shards.get(Math.floorMod(position / SMALL_REQUEST_RUN_LENGTH, shards.size()));
   }
 
   void sendRequest(FullHttpRequest request, ResponseListener listener) {
-    Shard shard = shards.get(Math.floorMod(requestCount.getAndIncrement(), shards.size()));
+    Shard shard = chooseShard(request);
     var exchange = new Exchange(request, listener, System.nanoTime());
     shard.loop.execute(
         () -> {
@@ -138,7 +148,7 @@ final class HttpConnectionPool implements AutoCloseable {
           waiting.remove().listener.onFailure(cause, /* sent= */ false);
         } else if (!idle.isEmpty()) {
           idle.pop().startExchange(waiting.remove());
-        } else if (connections.size() < MAX_CONNECTIONS / THREAD_COUNT) {
+        } else if (connections.size() < MAX_CONNECTIONS / shards.size()) {
           new Connection(this).connect(waiting.remove());
         } else {
           return;
@@ -164,7 +174,7 @@ final class HttpConnectionPool implements AutoCloseable {
       ChannelFuture attempt =
           new Bootstrap()
               .group(shard.loop)
-              .channel(NioSocketChannel.class)
+              .channelFactory((ChannelFactory<Channel>) EventLoops::createSocket)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
               .option(
                   ChannelOption.RECVBUF_ALLOCATOR,

@@ -60,7 +60,7 @@ public final class EventLoops implements AutoCloseable {
     return ImmutableList.copyOf(group);
   }
 
-  EventLoopGroup getGroup() {
+  public EventLoopGroup getGroup() {
     return group;
   }
 
@@ -72,7 +72,7 @@ public final class EventLoops implements AutoCloseable {
     return tickers.computeIfAbsent(loop, TimeoutTicker::new);
   }
 
-  static Channel createSocket() {
+  public static Channel createSocket() {
     return USE_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 

@@ -117,6 +117,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     builder.addJvmOptions(ProcessRole.INDEX, indexJvmOptions.toArray(String[]::new));
     getClusterSettings().forEach(builder::set);
     settings.forEach(builder::set);
+    // Clients have one endpoint, so a second store process would only add forwarding.
+    builder.setStoreNodeCount(1);
 
     PrintWriter output = command.commandLine().getOut();
     Optional<Violation> violation;
