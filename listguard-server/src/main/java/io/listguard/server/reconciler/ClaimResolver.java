@@ -380,7 +380,7 @@ final class ClaimResolver {
     } else {
       Entry entry = view.getSlot(name).getEntry();
       view.requireUnchanged(transaction, name);
-      transaction.putEntry(
+      transaction.relocateEntry(
           slot,
           entry.toBuilder()
               .setFile(

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  */
 record StagingCollector(
     ReconcilerContext context, LeaseService leases, ObjectWriter writer, StagingKeys stagingKeys) {
+  private static final int MAX_SWEPT_KEYS_PER_LAG_BOUND = 200_000;
+
   private record Release(StoredRow row, Map<String, String> etags) {}
 
   CompletableFuture<Void> revokeLeases(List<StoredRow> expiredLeases) {
@@ -115,6 +117,7 @@ record StagingCollector(
             objects ->
                 findRevoked(Lists.transform(objects, ObjectSummary::key))
                     .thenCompose(this::deleteUnowned)
+                    .thenCompose(unused -> paceSweep(objects.size()))
                     .thenApply(unused -> true))
         .thenCompose(
             unused ->
@@ -123,6 +126,18 @@ record StagingCollector(
                     pending ->
                         findRevoked(List.of(pending.upload().key()))
                             .thenApply(keys -> !keys.isEmpty())));
+  }
+
+  /** Under load there are millions of staging objects, and nearly all are committed. */
+  private CompletableFuture<Void> paceSweep(int keyCount) {
+    return context
+        .scheduler()
+        .sleep(
+            context
+                .config()
+                .lagBound()
+                .multipliedBy(keyCount)
+                .dividedBy(MAX_SWEPT_KEYS_PER_LAG_BOUND));
   }
 
   /** Returns those of the sorted {@code keys} whose lease is revoked, in the same order. */

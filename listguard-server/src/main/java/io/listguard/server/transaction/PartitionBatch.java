@@ -210,7 +210,7 @@ final class PartitionBatch {
     for (SlotUpdate slot : shard.getSlotsList()) {
       if (slot.hasWrite()) {
         header.setSlotCount(header.getSlotCount() + writeSlot(directoryId, slot, writeTimestamp));
-        changed = true;
+        changed |= !slot.getUnrecorded();
       }
     }
     if (shard.getMarkImported() && header.getImportTimestamp() == 0) {
@@ -239,7 +239,10 @@ final class PartitionBatch {
     boolean wasOccupied = ShardRows.isOccupied(replaced);
     boolean occupied = ShardRows.isOccupied(slot);
     RowBatch writes = rows.getWrites();
-    writes.put(ShardRows.getHistoryKey(directoryId, writeTimestamp, name), replaced.toByteString());
+    if (!update.getUnrecorded()) {
+      writes.put(
+          ShardRows.getHistoryKey(directoryId, writeTimestamp, name), replaced.toByteString());
+    }
     if (wasOccupied && replaced.getStateCase() != slot.getStateCase()) {
       writes.delete(ShardRows.newSlotKey(replaced.hasTombstone(), directoryId).add(name).build());
     }

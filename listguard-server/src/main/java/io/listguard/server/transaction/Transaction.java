@@ -116,6 +116,18 @@ public final class Transaction {
     getSlot(slot).setWrite(Slot.newBuilder().setEntry(entry));
   }
 
+  /**
+   * Replaces a file's entry by one that differs only in which object has the same bytes.
+   *
+   * <p>No listing shows that, so it is no change of the directory, and a read at an earlier
+   * timestamp may return the new entry and version. A directory from the store still records it,
+   * because its listings recognize an adoption by the object key that the history has.
+   */
+  public void relocateEntry(SlotKey slot, Entry entry) {
+    putEntry(slot, entry);
+    getSlot(slot).setUnrecorded(!DirectoryIds.isBacked(slot.directoryId()));
+  }
+
   public void putTombstone(SlotKey slot) {
     getSlot(slot).setWrite(TOMBSTONE);
   }

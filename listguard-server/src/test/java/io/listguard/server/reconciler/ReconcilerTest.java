@@ -19,6 +19,8 @@ import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.server.transaction.DirectoryRead;
+import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
@@ -194,6 +196,30 @@ class ReconcilerTest {
     fixture.assertConvergesTo(
         Map.of("out/kept", "kept", "out/overwritten", "new", "moved", "renamed"));
     assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(6);
+  }
+
+  @Test
+  void switchIsRecordedOnlyInADirectoryFromTheStore() {
+    addObjects("merged/old");
+    fixture.createDirectory("/authoritative");
+    fixture.putFile("/authoritative/f", "rows");
+    fixture.putFile("/merged/f", "rows");
+    long since = fixture.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
+    fixture.world.runFor(LAG.multipliedBy(5));
+
+    for (String name : List.of("authoritative", "merged")) {
+      assertThat(fixture.explainPath("/" + name + "/f").getObjectKey()).isEqualTo(name + "/f");
+      long id = fixture.lookUp(NamespacePath.parse("/" + name)).getDirectory().getDirectoryId();
+      DirectoryRead read =
+          fixture.awaitCall(
+              node -> {
+                Index index = node.namespace().getIndex();
+                return index
+                    .takeTimestamp()
+                    .thenCompose(now -> index.getDirectories().getChanges(id, since, now));
+              });
+      assertThat(read.changes()).hasSize(name.equals("merged") ? 1 : 0);
+    }
   }
 
   @Test
