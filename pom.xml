@@ -407,7 +407,7 @@
 
   <profiles>
     <profile>
-      <!-- Needs aws, rclone and a python3 with boto3 on PATH, and downloads Spark 3. -->
+      <!-- Needs aws, chromium, curl, rclone and a python3 with boto3 on PATH, and downloads Spark 3. -->
       <id>external-clients</id>
       <properties>
         <excluded.external-clients>nothing</excluded.external-clients>

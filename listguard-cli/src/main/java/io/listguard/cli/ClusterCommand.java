@@ -55,7 +55,14 @@ final class ClusterCommand {
         description = "Override a setting in all processes, or with index-0:KEY in one.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
-    final ClusterBuilder createBuilder() {
+    final ClusterBuilder createBuilder(int storeNodeCount) {
+      if (storeNodeCount == 0) {
+        // Secrets do not belong on a command line.
+        overrides.computeIfAbsent(
+            S3Config.ACCESS_KEY.key(), key -> System.getenv("AWS_ACCESS_KEY_ID"));
+        overrides.computeIfAbsent(
+            S3Config.SECRET_KEY.key(), key -> System.getenv("AWS_SECRET_ACCESS_KEY"));
+      }
       ClusterBuilder builder =
           LocalCluster.builder(directory).setBasePort(basePort).setMaxLag(maxLag);
       overrides.forEach(builder::set);
@@ -83,7 +90,7 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       LocalCluster cluster =
-          createBuilder()
+          createBuilder(storeNodeCount)
               .setIndexNodeCount(indexNodeCount)
               .setStoreNodeCount(storeNodeCount)
               .setGatewayCount(gatewayCount)
@@ -137,14 +144,7 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (storeHosts.isEmpty()) {
-        // Secrets do not belong on a command line.
-        overrides.computeIfAbsent(
-            S3Config.ACCESS_KEY.key(), key -> System.getenv("AWS_ACCESS_KEY_ID"));
-        overrides.computeIfAbsent(
-            S3Config.SECRET_KEY.key(), key -> System.getenv("AWS_SECRET_ACCESS_KEY"));
-      }
-      createBuilder()
+      createBuilder(storeHosts.size())
           .setHosts(ProcessRole.INDEX, indexHosts)
           .setHosts(ProcessRole.STORE, storeHosts)
           .setHosts(ProcessRole.GATEWAY, gatewayHosts)

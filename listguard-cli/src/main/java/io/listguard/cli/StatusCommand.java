@@ -17,7 +17,8 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
-    var request = AdminRequest.newBuilder().setGetClusterStatus(true).build();
+    var request =
+        AdminRequest.newBuilder().setGetClusterStatus(true).setIncludeSurvey(true).build();
     ClusterStatus status = client.sendAdmin(request, ADMIN_TIMEOUT).getClusterStatus();
     if (json) {
       output.printJson(status);

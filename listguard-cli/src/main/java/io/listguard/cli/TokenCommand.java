@@ -1,17 +1,22 @@
 package io.listguard.cli;
 
 import io.listguard.client.ListGuardClient;
+import io.listguard.common.Settings;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.TokenList;
+import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.Rights;
+import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +28,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListTokens.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Revoke.class,
+      TokenCommand.Initial.class
     })
 final class TokenCommand {
   private TokenCommand() {}
@@ -90,6 +96,28 @@ final class TokenCommand {
               .map(grant -> Rights.formatRight(grant.getRight()) + " " + grant.getPath())
               .collect(Collectors.joining(", "));
       return List.of(token.getTokenId(), token.getName(), rights);
+    }
+  }
+
+  @Command(
+      name = "initial",
+      description = "Print the token initial-admin for a node's cluster.secret.")
+  static final class Initial implements Callable<Integer> {
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "An index node's settings file.")
+    Path settingsFile = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      var signer =
+          new TokenSigner(Settings.load(settingsFile, NodeSettings.ALL).get(NodeSettings.SECRET));
+      try (var output = new Output()) {
+        output.printLine(signer.createToken(TokenSigner.INITIAL_ADMIN));
+      }
+      return 0;
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +42,8 @@ class CommandLineIT {
         mkdir links
         ln -s "$PWD"/listguard-*/bin/listguard links/
         listguard cluster start --directory "$cluster" --base-port %d --max-lag 2s \
-          --store-nodes 1 --set cluster.partitions=2
+          --store-nodes 1 --set cluster.partitions=2 \
+          --set reconciler.temporary-copy-delay-percent=100000
         """
             .formatted(ports.getBasePort()));
   }
@@ -144,10 +146,42 @@ class CommandLineIT {
     assertThat(readJson("listguard stat --json /tree/1").get("length").asLong()).isEqualTo(1);
   }
 
+  /** Leaves {@code target/status-page.png}. */
+  @Test
+  @Tag("external-clients")
+  void aBrowserShowsTheMarkupInARenamedDirectoryAsText() throws IOException {
+    String document =
+        readOutput(
+            """
+            echo x | listguard put - /page/old/f
+            # The prefix delays the copy, which keeps the rename pending.
+            listguard mv /page/old '/page/_tmp.<img src=x onerror="document.body.remove()">&amp;é'
+            url="http://user:$LISTGUARD_TOKEN@${LISTGUARD_STATUS_URL#http://}/"
+            # A node's first count of the renames is its slowest.
+            curl -sS --noproxy '*' -o /dev/null "$url"
+            [ "$(id -u)" != 0 ] || sandbox=--no-sandbox
+            chromium --headless $sandbox --disable-gpu --disable-quic --no-first-run --disable-sync \
+              --disable-background-networking --disable-component-update --user-data-dir=browser \
+              --no-proxy-server --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' \
+              --window-size=1200,1000 --screenshot=target/status-page.png --dump-dom "$url"
+            """);
+    assertThat(document)
+        .contains("3 of 3 nodes up", "<th>Observed lag</th>", "<h2>Pending renames</h2>")
+        .contains(
+            "<td>0%</td><td>0</td><td>1</td><td>/page/_tmp.&lt;img src=x", "&gt;&amp;amp;é</td>")
+        .doesNotContain("<img");
+  }
+
   @Test
   void anUnreadableSourceCreatesNoFile() throws IOException {
     assertFailure("listguard put - /unreadable < links", 1, "directory");
     assertFailure("listguard stat /unreadable", 1, "/unreadable");
+  }
+
+  @Test
+  void derivesTheInitialTokenFromASettingsFile() throws IOException {
+    assertThat(readOutput("listguard token initial --config \"$cluster\"/index-0/*.properties"))
+        .isEqualTo(readOutput("echo $LISTGUARD_TOKEN"));
   }
 
   @Test

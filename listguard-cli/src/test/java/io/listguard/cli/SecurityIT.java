@@ -26,9 +26,11 @@ import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.rpc.Tls;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.LookupRequest;
+import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
@@ -43,10 +45,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +75,7 @@ class SecurityIT {
     LocalCluster.builder(directory)
         .setBasePort(ports.getBasePort())
         .setHosts(ProcessRole.INDEX, List.of("localhost", "localhost"))
+        .setHosts(ProcessRole.GATEWAY, List.of("localhost"))
         .setStoreNodeCount(1)
         .set("cluster.partitions", "2")
         .addJvmOptions(ProcessRole.INDEX, "-Xmx128m", "-XX:TieredStopAtLevel=1")
@@ -176,6 +182,105 @@ class SecurityIT {
     assertRefused(
         ErrorCode.PERMISSION_DENIED, () -> sendRequest(peerAddress, tls, adminToken, lookup));
     assertThat(getPage("/live", "").statusCode()).isEqualTo(200);
+  }
+
+  /** Returns the HTTP status of a listing, which is unsigned if {@code keyPair} is empty. */
+  private static String listThroughGateway(String prefix, String keyPair) throws IOException {
+    Map<String, String> environment = cluster.getEnvironment();
+    var curl =
+        new ProcessBuilder(
+            "curl",
+            "-sS",
+            "--noproxy",
+            "*",
+            "-o",
+            "/dev/null",
+            "-w",
+            "%{http_code}",
+            "--cacert",
+            environment.get("LISTGUARD_CA_CERTIFICATE"),
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            environment.get("LISTGUARD_GATEWAY_ENDPOINT")
+                + "/data?list-type=2&prefix="
+                + prefix
+                + "%2F");
+    if (!keyPair.isEmpty()) {
+      curl.command().addAll(List.of("--aws-sigv4", "aws:amz:us-east-1:s3", "--user", keyPair));
+    }
+    return ClusterCalls.readOutput(curl, directory);
+  }
+
+  @Test
+  @Tag("external-clients")
+  void theGatewayNeedsItsKeyPairAndHasOnlyTheRightsOfItsToken() throws IOException {
+    ClusterProcess gateway = cluster.getProcess("gateway-0");
+    gateway.kill();
+    gateway.updateSettings(Map.of("gateway.token", createToken(5, Right.RIGHT_READ, "/team")));
+    cluster.start();
+    String accessKey = node.get(S3Config.ACCESS_KEY);
+    String keyPair = accessKey + ":" + node.get(S3Config.SECRET_KEY);
+
+    assertThat(listThroughGateway("team", keyPair)).isEqualTo("200");
+    for (String wrong : List.of("", accessKey + ":wrong", "wrong" + keyPair)) {
+      assertThat(listThroughGateway("team", wrong)).isEqualTo("403");
+    }
+    assertThat(listThroughGateway("team-other", keyPair)).isEqualTo("403");
+    revokeToken(admin, "%016x".formatted(5));
+    await().until(() -> listThroughGateway("team", keyPair).equals("403"));
+  }
+
+  @Test
+  void clusterWideRequestsNeedARightOnTheRoot() throws IOException {
+    String token = createToken(6, Right.RIGHT_ADMIN, "/team");
+    assertThat(getPage("/", token).statusCode()).isEqualTo(403);
+    assertThat(getPage("/metrics", token).statusCode()).isEqualTo(403);
+    Request backup =
+        Request.newBuilder().setBackup(BackupRequest.newBuilder().setBeginBackup(true)).build();
+    for (String insufficient : List.of(token, createToken(7, Right.RIGHT_WRITE, "/"))) {
+      assertThat(sendRequest(insufficient, backup).getFailure().getCode())
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+    assertThat(sendRequest(adminToken, backup).getBackup().hasHeader()).isTrue();
+  }
+
+  @Test
+  void theNodeRefusesPathsAttributesAndBatchesPastTheirLimits() throws IOException {
+    FileEntry empty = FileEntry.getDefaultInstance();
+    var batch = Request.newBuilder();
+    batch
+        .getMutationBuilder()
+        .getRequestIdBuilder()
+        .setTimestamp(sendRequest(adminToken, createLookup("/")).getTimestamp());
+    for (int i = 0; i <= 250_000; i++) {
+      batch.getMutationBuilder().getBatchBuilder().addDeletesBuilder();
+    }
+    Map<String, Response> responsesByLimit =
+        Map.of(
+            "1 to 1024 bytes", sendRequest(adminToken, createLookup("/" + "n".repeat(1025))),
+            "8192 characters", sendRequest(adminToken, createLookup("/n".repeat(1 << 20))),
+            "longer than 1024 bytes", commitFile(adminToken, "/n".repeat(513), "/", empty),
+            "8192",
+                commitFile(
+                    adminToken,
+                    "/n",
+                    "/",
+                    empty.toBuilder().setContentType("t".repeat(8192)).build()),
+            "250000", sendRequest(adminToken, batch.build()));
+    responsesByLimit.forEach(
+        (limit, response) -> assertThat(response.getFailure().getMessage()).contains(limit));
+    assertThat(getPage("/", adminToken).body()).contains("2 of 2 nodes up");
+  }
+
+  @Test
+  void aSmallRequestThatWouldDecodeToMoreThanTheHeapIsRefused() throws IOException {
+    var request = Request.newBuilder();
+    request
+        .getMutationBuilder()
+        .getBatchBuilder()
+        .addAllRenames(Collections.nCopies(3_000_000, Rename.getDefaultInstance()));
+    assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> sendRequest(adminToken, request.build()));
+    assertThat(getPage("/", adminToken).body()).contains("2 of 2 nodes up");
   }
 
   @Test

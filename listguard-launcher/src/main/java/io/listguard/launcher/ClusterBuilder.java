@@ -36,6 +36,7 @@ public final class ClusterBuilder {
   private final SettingOverrides overrides = new SettingOverrides(new HashMap<>());
   private Duration maxLag = Duration.ofSeconds(90);
   private @Nullable Integer basePort;
+  private boolean tlsEnabled;
 
   ClusterBuilder(Path directory) {
     this.directory = directory;
@@ -89,6 +90,13 @@ public final class ClusterBuilder {
   @CanIgnoreReturnValue
   public ClusterBuilder setMaxLag(Duration lag) {
     maxLag = lag;
+    return this;
+  }
+
+  /** Gives a local cluster the certificates that {@link #writeHostFiles} always creates. */
+  @CanIgnoreReturnValue
+  public ClusterBuilder setTlsEnabled(boolean enabled) {
+    tlsEnabled = enabled;
     return this;
   }
 
@@ -156,6 +164,9 @@ public final class ClusterBuilder {
       for (var entry : settings.entrySet()) {
         entry.getKey().checkPortsFree(entry.getValue());
       }
+      if (tlsEnabled) {
+        addCertificates(settings);
+      }
       writeFiles(settings);
       return new LocalCluster(directory, resources);
     } catch (IOException | RuntimeException e) {
@@ -176,6 +187,15 @@ public final class ClusterBuilder {
     }
     ClusterPlan plan = createPlan(basePort == null ? DEFAULT_HOST_PORT : basePort);
     Map<ClusterProcess, Settings> settings = applyOverrides(plan.createSettings());
+    Map<ClusterProcess, String> processHosts = addCertificates(settings);
+    writeFiles(settings);
+    return processHosts;
+  }
+
+  /** Updates {@code settings}, and returns the host of each process. */
+  @CanIgnoreReturnValue
+  private Map<ClusterProcess, String> addCertificates(Map<ClusterProcess, Settings> settings)
+      throws IOException {
     var authority = new CertificateAuthority();
     Map<ClusterProcess, String> processHosts = new LinkedHashMap<>();
     for (var entry : settings.entrySet()) {
@@ -187,7 +207,6 @@ public final class ClusterBuilder {
         entry.setValue(addCertificate(authority, host, process.getDirectory(), entry.getValue()));
       }
     }
-    writeFiles(settings);
     return processHosts;
   }
 

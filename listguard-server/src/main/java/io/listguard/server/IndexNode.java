@@ -28,6 +28,7 @@ import io.listguard.server.admin.HttpEndpoint;
 import io.listguard.server.admin.NodeMonitor;
 import io.listguard.server.admin.RequestRecorder;
 import io.listguard.server.admin.StatusCollector;
+import io.listguard.server.admin.StoreLagProbe;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.backup.BackupService;
 import io.listguard.server.replication.ReplicaHost;
@@ -35,6 +36,7 @@ import io.listguard.server.replication.ReplicationConfig;
 import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
@@ -67,6 +69,7 @@ public final class IndexNode {
   private final NodeThreads scheduler;
   private final PeerChannels peers;
   private final IndexServices services;
+  private final StoreLagProbe lagProbe;
   private final AuditLog auditLog;
   private final ReplicaHost replicas;
 
@@ -100,6 +103,8 @@ public final class IndexNode {
     services =
         new IndexServices(
             settings, scheduler, peers, () -> getPeerAddresses().keySet().asList(), store, metrics);
+    lagProbe = new StoreLagProbe(scheduler, store, settings.get(NodeSettings.LAG_BOUND));
+    services.getReconciler().setStoreChangeObserver(lagProbe::recordChange);
     replicas =
         ReplicaHost.open(
             createReplicationConfig(settings),
@@ -166,10 +171,15 @@ public final class IndexNode {
             services.getTransactions(),
             services.getReconciler(),
             hotDirectories,
+            lagProbe,
             metrics);
     var status =
         new StatusCollector(
-            index, this::getPeerAddresses, peers, settings.get(NodeSettings.LAG_BOUND));
+            index,
+            this::getPeerAddresses,
+            peers,
+            services.getReconciler(),
+            settings.get(NodeSettings.LAG_BOUND));
     var admin =
         new AdminService(
             settings.get(NodeSettings.NODE_ID), peers, replicas, monitor, status, tokens);
@@ -243,7 +253,10 @@ public final class IndexNode {
         NodeSettings.CLIENT_ADDRESS,
         RpcServer.builder(loops, signer::verifyToken)
             .setLimits(limits)
-            .addService(RpcService.CLIENT, Request.parser(), handler));
+            .addService(
+                RpcService.CLIENT,
+                new BoundedRequestParser(Runtime.getRuntime().maxMemory()),
+                handler));
   }
 
   @CanIgnoreReturnValue

@@ -1,6 +1,7 @@
 package io.listguard.verification;
 
 import io.listguard.verification.scale.LargeDirectoryCommand;
+import io.listguard.verification.scale.LargeIndexCommand;
 import io.listguard.verification.scale.NightCommand;
 import io.listguard.verification.scale.NightlyCommand;
 import picocli.CommandLine.Command;
@@ -10,5 +11,10 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measure a workload.",
     synopsisSubcommandLabel = "WORKLOAD",
-    subcommands = {NightlyCommand.class, NightCommand.class, LargeDirectoryCommand.class})
+    subcommands = {
+      NightlyCommand.class,
+      NightCommand.class,
+      LargeDirectoryCommand.class,
+      LargeIndexCommand.class
+    })
 public final class BenchCommand {}

@@ -35,7 +35,8 @@ public record AdminService(
   private CompletableFuture<AdminResponse.Builder> runOperation(AdminRequest request) {
     var response = AdminResponse.newBuilder();
     return switch (request.getOperationCase()) {
-      case GET_CLUSTER_STATUS -> status.getClusterStatus().thenApply(response::setClusterStatus);
+      case GET_CLUSTER_STATUS ->
+          status.getClusterStatus(request.getIncludeSurvey()).thenApply(response::setClusterStatus);
       case GET_NODE_STATUS -> completedFuture(response.setNodeStatus(monitor.getStatus()));
       case CREATE_TOKEN ->
           tokens.createToken(request.getCreateToken()).thenApply(response::setToken);

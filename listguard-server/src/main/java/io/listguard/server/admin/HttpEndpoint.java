@@ -93,7 +93,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
       case "/" -> {
         authorizeRequest(request);
         yield status
-            .getClusterStatus()
+            .getClusterStatus(/* includeSurvey= */ true)
             .thenApply(StatusPage::renderPage)
             .thenApply(page -> createResponse(HttpResponseStatus.OK, "text/html", page));
       }

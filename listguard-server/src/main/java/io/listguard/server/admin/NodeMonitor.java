@@ -30,6 +30,7 @@ public final class NodeMonitor {
   private final TransactionService transactions;
   private final Reconciler reconciler;
   private final HotDirectories hotDirectories;
+  private final StoreLagProbe lagProbe;
   private final MeterRegistry metrics;
   private volatile IntSupplier connectionCount = () -> 0;
 
@@ -39,18 +40,24 @@ public final class NodeMonitor {
       TransactionService transactions,
       Reconciler reconciler,
       HotDirectories hotDirectories,
+      StoreLagProbe lagProbe,
       MeterRegistry metrics) {
     this.clientAddress = clientAddress;
     this.replicas = replicas;
     this.transactions = transactions;
     this.reconciler = reconciler;
     this.hotDirectories = hotDirectories;
+    this.lagProbe = lagProbe;
     this.metrics = metrics;
   }
 
   public void registerMetrics(RpcServer clientServer, Path dataDirectory) {
     connectionCount = clientServer::getConnectionCount;
     Gauge.builder("listguard.connections", clientServer::getConnectionCount).register(metrics);
+    Gauge.builder(
+            "listguard.store.lag.observed.seconds",
+            () -> lagProbe.getLongestLag().map(lag -> lag.toMillis() / 1e3).orElse(Double.NaN))
+        .register(metrics);
     Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
     List.of(
             new JvmMemoryMetrics(),
@@ -78,6 +85,7 @@ public final class NodeMonitor {
         .collect(groupingBy(ReplicaStatus::waitReason, TreeMap::new, counting()))
         .forEach((reason, count) -> status.addWarnings(count + " replicas: " + reason));
     reconciler.fillStatus(status);
+    lagProbe.getLongestLag().ifPresent(lag -> status.setObservedLagMillis(lag.toMillis()));
     return status.build();
   }
 

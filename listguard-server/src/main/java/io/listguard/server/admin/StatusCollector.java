@@ -1,11 +1,15 @@
 package io.listguard.server.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.WorkSurvey;
+import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Table;
@@ -23,15 +27,27 @@ public record StatusCollector(
     Index index,
     Supplier<Map<Integer, HostAndPort>> peerAddresses,
     PeerChannels peers,
+    Reconciler reconciler,
     Duration lagBound) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   static final Request NODE_STATUS_REQUEST =
       Request.newBuilder().setAdmin(AdminRequest.newBuilder().setGetNodeStatus(true)).build();
 
-  CompletableFuture<ClusterStatus> getClusterStatus() {
+  CompletableFuture<ClusterStatus> getClusterStatus(boolean includeSurvey) {
     return Futures.mapAll(peerAddresses.get().keySet(), this::queryNode)
-        .thenCombine(findUnavailableReason(), this::createClusterStatus);
+        .thenCombine(findUnavailableReason(), this::createClusterStatus)
+        .thenCombine(
+            includeSurvey ? findSurvey() : completedFuture(Optional.<WorkSurvey>empty()),
+            (status, survey) ->
+                survey.map(found -> status.toBuilder().setSurvey(found).build()).orElse(status));
+  }
+
+  private CompletableFuture<Optional<WorkSurvey>> findSurvey() {
+    return reconciler
+        .getSurvey()
+        .handle((survey, failure) -> Optional.ofNullable(survey))
+        .completeOnTimeout(Optional.empty(), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private ClusterStatus createClusterStatus(List<NodeStatus> nodes, Optional<String> reason) {

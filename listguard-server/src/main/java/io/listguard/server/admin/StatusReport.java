@@ -5,8 +5,11 @@ import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.ReconcilerStatus;
+import io.listguard.protocol.wire.WorkSurvey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** The text of the status page and of {@code listguard status}, without layout. */
@@ -16,20 +19,21 @@ public record StatusReport(String summary, List<Section> sections) {
 
   public static StatusReport of(ClusterStatus status) {
     String summary =
-        "%s. %d of %d nodes up, %d partitions, lag bound %s."
+        "%s. %d of %d nodes up, %d partitions."
             .formatted(
                 status.getAvailable()
                     ? "Available"
                     : "Unavailable: " + status.getUnavailableReason(),
                 status.getNodesList().stream().filter(node -> node.getError().isEmpty()).count(),
                 status.getNodesCount(),
-                status.getPartitionCount(),
-                Units.formatDuration(Duration.ofMillis(status.getLagBoundMillis())));
+                status.getPartitionCount());
     return new StatusReport(
         summary,
         Stream.of(
                 describeWarnings(status),
                 describeNodes(status),
+                describeStore(status),
+                describeRenames(status),
                 describeBacklogs(status),
                 describeHotDirectories(status))
             .filter(section -> !section.rows.isEmpty())
@@ -60,6 +64,13 @@ public record StatusReport(String summary, List<Section> sections) {
     if (!node.getError().isEmpty()) {
       return createRow(node.getNodeId(), "down", "-", "-", "-", "-");
     }
+    List<String> groups = new ArrayList<>();
+    if (node.getLeadsSequencer()) {
+      groups.add("sequencer");
+    }
+    if (node.getLedPartitionsCount() > 0) {
+      groups.add("partitions " + node.getLedPartitionsList());
+    }
     Duration uptime = Duration.ofSeconds(node.getUptimeSeconds());
     return createRow(
         node.getNodeId(),
@@ -67,8 +78,59 @@ public record StatusReport(String summary, List<Section> sections) {
         node.getClientAddress(),
         "%d:%02d:%02d".formatted(uptime.toHours(), uptime.toMinutesPart(), uptime.toSecondsPart()),
         node.getConnectionCount(),
-        (node.getLeadsSequencer() ? "sequencer, partitions " : "partitions ")
-            + node.getLedPartitionsList());
+        String.join(", ", groups));
+  }
+
+  private static Section describeStore(ClusterStatus status) {
+    String observedLag =
+        status.getNodesList().stream()
+            .filter(NodeStatus::hasObservedLagMillis)
+            .map(NodeStatus::getObservedLagMillis)
+            .max(Long::compare)
+            .map(
+                millis ->
+                    String.format(
+                        Locale.ROOT,
+                        "%.1fs (%s of the bound)",
+                        millis / 1e3,
+                        formatShare(millis, status.getLagBoundMillis())))
+            .orElse("no sample yet");
+    WorkSurvey survey = status.getSurvey();
+    return new Section(
+        "Store",
+        List.of("Observed lag", "Lag bound", "Tombstones"),
+        List.of(
+            createRow(
+                observedLag,
+                Units.formatDuration(Duration.ofMillis(status.getLagBoundMillis())),
+                status.hasSurvey()
+                    ? formatCount(survey.getTombstoneCount(), survey.getTruncated())
+                    : "not counted yet, nor are renames")));
+  }
+
+  private static Section describeRenames(ClusterStatus status) {
+    return new Section(
+        "Pending renames",
+        List.of("Progress", "Moved in the bucket", "Files", "Renamed directory"),
+        status.getSurvey().getRenamesList().stream()
+            .map(
+                rename ->
+                    createRow(
+                        rename.getTruncated()
+                            ? "-"
+                            : formatShare(rename.getMovedFileCount(), rename.getFileCount()),
+                        rename.getMovedFileCount(),
+                        formatCount(rename.getFileCount(), rename.getTruncated()),
+                        rename.getPath()))
+            .toList());
+  }
+
+  private static String formatShare(long part, long total) {
+    return 100 * part / Math.max(1, total) + "%";
+  }
+
+  private static String formatCount(long count, boolean isLowerBound) {
+    return (isLowerBound ? "at least " : "") + count;
   }
 
   private static Section describeBacklogs(ClusterStatus status) {

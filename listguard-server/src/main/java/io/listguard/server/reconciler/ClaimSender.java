@@ -162,6 +162,10 @@ final class ClaimSender {
   }
 
   private void recordResults(StoredRow row, List<ClaimAttempt> sent, ChangeBatch results) {
+    ClaimAttempt last = sent.get(sent.size() - 1);
+    if (last.claim().getAcknowledged()) {
+      context.monitor().reportStoreChange(last.key(), last.claim().hasWrite());
+    }
     StoredRow updated = createRow(sent);
     if (!updated.equals(row)) {
       results.add(

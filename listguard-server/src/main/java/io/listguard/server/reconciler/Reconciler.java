@@ -19,6 +19,7 @@ import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.protocol.wire.WorkSurvey;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.ConflictException;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,6 +54,7 @@ public final class Reconciler implements AutoCloseable {
   private final IntPredicate isLeader;
   private final LeaseService leases;
   private final BucketOwnership ownership;
+  private final WorkSurveyor surveyor;
   private final Importer importer;
   private final ExclusivePrefixes exclusivePrefixes;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -92,6 +95,7 @@ public final class Reconciler implements AutoCloseable {
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS));
     this.isLeader = isLeader;
     leases = listener.getLeases();
+    surveyor = new WorkSurveyor(context);
     ownership = new BucketOwnership(context);
     importer = new Importer(context, new DirectChanges(context));
     exclusivePrefixes = new ExclusivePrefixes(context, importer);
@@ -176,6 +180,16 @@ public final class Reconciler implements AutoCloseable {
 
   private boolean isDriver(int partition) {
     return ownership.isConfirmed() && !closed.isDone() && isLeader.test(partition);
+  }
+
+  /** {@code observer} gets some acknowledged changes: the key, and whether it now has an object. */
+  public void setStoreChangeObserver(BiConsumer<String, Boolean> observer) {
+    context.monitor().setStoreChangeObserver(observer);
+  }
+
+  /** The result covers the whole cluster, and may take seconds. */
+  public CompletableFuture<WorkSurvey> getSurvey() {
+    return surveyor.getSurvey();
   }
 
   public BackupSupport getBackupSupport() {

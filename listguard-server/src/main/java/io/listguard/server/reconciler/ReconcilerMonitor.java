@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ final class ReconcilerMonitor {
   private final Counter lagViolations;
   private final Alarm lagAlarm = new Alarm(LAG_ALARM_DURATION);
   private final Alarm storeAlarm = new Alarm(STORE_ALARM_DURATION);
+  private volatile BiConsumer<String, Boolean> storeChangeObserver = (key, exists) -> {};
 
   ReconcilerMonitor(Scheduler scheduler, MeterRegistry metrics) {
     this.scheduler = scheduler;
@@ -101,6 +103,14 @@ final class ReconcilerMonitor {
 
   void countEvents(Event event, int count) {
     requireNonNull(eventCounters.get(event)).increment(count);
+  }
+
+  void setStoreChangeObserver(BiConsumer<String, Boolean> observer) {
+    storeChangeObserver = observer;
+  }
+
+  void reportStoreChange(String key, boolean exists) {
+    storeChangeObserver.accept(key, exists);
   }
 
   void reportLagViolation(String observation) {

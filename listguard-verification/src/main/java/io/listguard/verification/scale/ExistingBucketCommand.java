@@ -98,11 +98,7 @@ public final class ExistingBucketCommand extends ScenarioCommand {
   }
 
   private static ExpectedListing.Builder listFiles(Directory directory) {
-    var listing = new ExpectedListing.Builder();
-    for (int fileIndex = 0; fileIndex < directory.fileCount(); fileIndex++) {
-      listing.addFile(getName(directory, fileIndex), getContent(directory, fileIndex).length);
-    }
-    return listing;
+    return ExpectedListing.Builder.listGenerated(OBJECTS, directory);
   }
 
   private final class Run {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.client.listing.Listing;
 import io.listguard.protocol.listing.ListingCursor;
+import io.listguard.simulator.GeneratedObjects;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,17 @@ final class ExpectedListing {
   /** Takes entries in any order. */
   static final class Builder {
     private final Map<String, Entry> entriesByKey = new TreeMap<>();
+
+    static Builder listGenerated(GeneratedObjects objects, GeneratedObjects.Directory directory) {
+      var listing = new Builder();
+      for (int i = 0; i < directory.fileCount(); i++) {
+        long index = directory.firstIndex() + i;
+        listing.addFile(
+            objects.getKey(index).substring(directory.prefix().length()),
+            objects.getContent(index).length);
+      }
+      return listing;
+    }
 
     @CanIgnoreReturnValue
     Builder addFile(String name, long length) {

@@ -57,6 +57,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--index-jvm-option", description = "Adds a JVM option to the index nodes.")
   private List<String> indexJvmOptions = new ArrayList<>();
 
+  @Option(names = "--tls", description = "Use TLS to and between the index nodes.")
+  private boolean tlsEnabled;
+
   @Mixin private ReportPrinter reportPrinter = new ReportPrinter();
 
   /** Returns the cluster settings that the scenario needs. {@code --set} overrides them. */
@@ -108,7 +111,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
     Duration lag = selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
     Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     ClusterBuilder builder =
-        LocalCluster.builder(outputDirectory).setGatewayCount(0).setMaxLag(lag);
+        LocalCluster.builder(outputDirectory)
+            .setGatewayCount(0)
+            .setMaxLag(lag)
+            .setTlsEnabled(tlsEnabled);
     if (isFullSize()) {
       builder
           .addJvmOptions(ProcessRole.INDEX, FULL_SIZE_JVM_OPTIONS)

@@ -97,6 +97,19 @@ class ScaleScenariosIT {
         .assertPassed("new_readers_hive_last_ms", "commits_at_50_p99_ms", "checked_create_count");
   }
 
+  @Test
+  void largeIndexBenchmarkPassesOverTls() {
+    runCommand(
+            new BenchCommand(),
+            "large-index",
+            "--entries=3000",
+            "--lookups=20",
+            "--tls",
+            "--set=cluster.partitions=2",
+            "--index-jvm-option=-XX:TieredStopAtLevel=1")
+        .assertPassed("disk_bytes_per_entry", "cold_listing_3000_files_ms", "rebuild_caught_up_ms");
+  }
+
   private String removeSafeguard(RemovedSafeguard safeguard) throws IOException {
     return "--index-jvm-option=" + safeguard.createAgentOption(directory);
   }
