@@ -25,6 +25,7 @@ public final class SimulatedGroup {
   private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
   private long termNumber;
+  private Duration replyDelay = Duration.ZERO;
   private final List<Consumer<RowBatch>> commitListeners = new ArrayList<>();
 
   SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
@@ -36,6 +37,11 @@ public final class SimulatedGroup {
   /** {@code listener} gets each committed batch just before it is applied to the committed rows. */
   public void addCommitListener(Consumer<RowBatch> listener) {
     commitListeners.add(listener);
+  }
+
+  /** Sets the time from when a batch is readable until its append completes. */
+  public void setReplyDelay(Duration delay) {
+    replyDelay = delay;
   }
 
   public MemoryRows getCommittedRows() {
@@ -103,7 +109,7 @@ public final class SimulatedGroup {
                   if (committed) {
                     rows.apply(batch);
                   }
-                  reply(result, committed);
+                  process.schedule(replyDelay, () -> reply(result, committed));
                 });
           });
       return result;

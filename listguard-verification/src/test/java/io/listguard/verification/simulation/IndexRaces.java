@@ -4,9 +4,11 @@ import static io.listguard.verification.simulation.RaceDriver.CLIENT_NODE;
 import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
+import com.google.common.collect.Iterables;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.StagedObject;
 import io.listguard.protocol.wire.Request;
+import io.listguard.server.testing.SimulatedGroup;
 import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.SequencerRequest;
 import io.listguard.verification.history.Call;
@@ -84,6 +86,28 @@ record IndexRaces(RaceDriver driver) {
       renames.add(new Call.Rename(path + "/a.b", path + "/a/a.b", false));
     }
     driver.suspendCalls(COMMIT, renames.toArray(Call[]::new)).releaseMessages();
+  }
+
+  /**
+   * A read at an old timestamp meets a batch that is applied, but whose append has not returned.
+   */
+  void delayAppendReply() {
+    String directory = driver.paths.get(0);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.runCalls(new Call.CreateDirectory(directory));
+    driver.startCalls(new Call.Lookup(directory));
+    driver.awaitCalls();
+    Gate read =
+        driver.suspendCalls(
+            Message.ofKind(PartitionRequest.BodyCase.READ_SHARD),
+            new Call.ListDirectory(directory, driver.takeVariantBit()));
+    driver.runCalls(new Call.CreateDirectory(directory + "/a"));
+    Iterable<SimulatedGroup> partitions = Iterables.skip(driver.deployment.cluster.getGroups(), 1);
+    partitions.forEach(partition -> partition.setReplyDelay(Duration.ofMillis(500)));
+    driver.startCalls(new Call.CreateDirectory(directory + "/a.b"));
+    driver.awaitRoundTrips();
+    partitions.forEach(partition -> partition.setReplyDelay(Duration.ZERO));
+    read.releaseMessages();
   }
 
   /** A write reaches a node that leads again, while the registry still names its predecessor. */

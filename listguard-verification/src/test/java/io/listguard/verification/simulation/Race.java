@@ -22,7 +22,9 @@ enum Race {
   OBJECT_MISSING_DURING_IMPORT,
   SWAPPED_PATHS,
   TWO_COPIES_OF_ONE_FILE,
-  CROSSED_RENAMES;
+  CROSSED_RENAMES,
+  LATE_APPEND_REPLY,
+  LATE_SWITCH;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -56,6 +58,8 @@ enum Race {
       case SWAPPED_PATHS -> store.swapPaths();
       case TWO_COPIES_OF_ONE_FILE -> store.copyFileTwice();
       case CROSSED_RENAMES -> index.commitCrossedRenames();
+      case LATE_APPEND_REPLY -> index.delayAppendReply();
+      case LATE_SWITCH -> store.delaySwitch();
     }
   }
 }

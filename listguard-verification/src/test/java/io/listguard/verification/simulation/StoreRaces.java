@@ -9,6 +9,7 @@ import io.listguard.verification.history.Call;
 import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The races between the index, the reconciler and the store. */
@@ -130,6 +131,18 @@ final class StoreRaces {
     driver.watchNamespace(2);
   }
 
+  /** A file is overwritten after a node has decided to switch it to its copy. */
+  void delaySwitch() {
+    Gate copyReply = driver.gates.delayNext(new Message("copyObject", "", true));
+    driver.runCalls(driver.generatePut(path));
+    // After an unacknowledged copy, this request is between the decision and its commit.
+    Gate uploadListing = driver.suspendCalls(new Message("listUploads", key, false));
+    driver.runCalls(driver.generatePut(path));
+    uploadListing.releaseMessages();
+    driver.awaitRoundTrips();
+    copyReply.releaseMessages();
+  }
+
   /** Another producer replaces a file's object just before the file is deleted. */
   void overwriteOwnedObject() {
     driver.addStoreFiles(path);
@@ -173,14 +186,23 @@ final class StoreRaces {
 
   /** A blocked file has a task in two shards, and both of its staging copies settle together. */
   void copyFileTwice() {
-    driver.addStoreFiles(path);
+    List<Call.Mutation> renames = new ArrayList<>();
+    List<Call.Mutation> reverseRenames = new ArrayList<>();
+    for (String destination : driver.paths) {
+      renames.add(new Call.Rename(destination + "-old", destination, false));
+      reverseRenames.add(new Call.Rename(destination, destination + "-old", false));
+    }
+    driver.addStoreFiles(renames.stream().map(Call::path).toArray(String[]::new));
     driver.importRoot();
-    driver.producer.writeForeignObject(otherPath.substring(1));
+    driver.paths.forEach(
+        destination -> driver.producer.writeForeignObject(destination.substring(1)));
     driver.world.runFor(driver.lag);
-    driver.runCalls(new Call.Rename(path, otherPath, false));
+    Gate listings =
+        driver.gates.delayAll(message -> message.equals(Message.ofListing(message.key())));
+    driver.runCalls(new Call.AtomicBatch(renames));
     driver.splitRoot();
-    driver.runCalls(
-        new Call.Rename(otherPath, sparePath, false), new Call.Rename(sparePath, otherPath, false));
+    driver.runCalls(new Call.AtomicBatch(reverseRenames), new Call.AtomicBatch(renames));
+    listings.releaseMessages();
     driver.waitUntil(() -> !driver.listObjects(STAGING_PREFIX).isEmpty());
     driver.world.runFor(driver.lag);
     for (int nodeId : SimulatedCluster.NODE_IDS) {
