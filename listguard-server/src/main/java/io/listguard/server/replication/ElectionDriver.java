@@ -22,11 +22,15 @@ final class ElectionDriver {
 
   private static final int MAX_BACKOFF_SHIFT = 4;
 
+  /** In election timeouts. SOFAJRaft waits 0.6 of one before it repeats a failed call. */
+  private static final int STALL_CHECK_FACTOR = 4;
+
   /** How many committed entries a successor may not have applied yet. */
   private static final int MAX_SUCCESSOR_LAG = 8;
 
   private final Replica replica;
   private final RaftNode node;
+  private final StallDetector stallDetector;
   private final Peers peers;
   private final int nodeId;
   private final long timeoutNanos;
@@ -39,8 +43,10 @@ final class ElectionDriver {
   private int ticksWithoutQuorum;
   private volatile long lastBalanceNanos;
   private int transferCount;
+  private volatile long lastStallCheckNanos = System.nanoTime();
 
-  ElectionDriver(Replica replica, RaftNode node, HostContext host) {
+  ElectionDriver(Replica replica, RaftNode node, StallDetector stallDetector, HostContext host) {
+    this.stallDetector = stallDetector;
     this.replica = replica;
     this.node = node;
     this.peers = host.peers();
@@ -87,6 +93,7 @@ final class ElectionDriver {
         ? replica.findLeader().isPresent()
         : ticksWithoutQuorum == 0
             && isQuorumReachable()
+            && !isStallCheckDue()
             && replica.getMembers().allIds().get(0) == nodeId;
   }
 
@@ -95,6 +102,7 @@ final class ElectionDriver {
     RaftLeadership leadership = replica.getLeadership();
     if (leadership != null) {
       checkQuorum(leadership);
+      checkFollowers(leadership);
       balanceLeader();
       return;
     }
@@ -140,6 +148,24 @@ final class ElectionDriver {
     ticksWithoutQuorum = isQuorumReachable() ? 0 : ticksWithoutQuorum + 1;
     if (ticksWithoutQuorum * ReplicaHost.TICK_INTERVAL.toNanos() > timeoutNanos) {
       leadership.resign("no quorum is reachable");
+    }
+  }
+
+  private boolean isStallCheckDue() {
+    return System.nanoTime() - lastStallCheckNanos > STALL_CHECK_FACTOR * timeoutNanos;
+  }
+
+  /** Only a new term restarts the replication to a stalled follower. */
+  private void checkFollowers(RaftLeadership leadership) {
+    if (isStallCheckDue()) {
+      Map<Integer, ReplicaState> followers = queryStates(replica.getMembers().listOthers(nodeId));
+      // A follower that a move has taken out of the configuration rightly gets no calls.
+      followers.keySet().retainAll(replica.getMembers().targetIds());
+      List<Integer> stalledIds = stallDetector.findStalledFollowers(replica.getState(), followers);
+      lastStallCheckNanos = System.nanoTime();
+      if (!stalledIds.isEmpty()) {
+        leadership.resign("replication to nodes " + stalledIds + " has stalled");
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.collect.Comparators;
@@ -64,6 +65,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private final RaftNode node;
   private final ElectionDriver elections;
   private final MoveDriver moves;
+  private final StallDetector stallDetector = new StallDetector();
   private final Executor appendExecutor;
   private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
@@ -95,7 +97,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
     this.stateMachine = new RowStateMachine(this, rows, host);
     this.restartRule = new RestartRule(host, groupId);
     this.node = new RaftNode(host, groupId);
-    this.elections = new ElectionDriver(this, node, host);
+    this.elections = new ElectionDriver(this, node, stallDetector, host);
     this.moves = new MoveDriver(node);
     this.appendExecutor = MoreExecutors.newSequentialExecutor(host.blockingExecutor());
   }
@@ -266,7 +268,13 @@ final class Replica implements RpcFactoryAdapter.Sender {
               append.getEntries(append.getEntriesCount() - 1).getTerm());
       lastSentEntry.accumulateAndGet(lastEntry, Comparators::max);
     }
-    return host.peers().callLibrary(nodeId, groupId, request, timeout);
+    CompletableFuture<Message> call = host.peers().callLibrary(nodeId, groupId, request, timeout);
+    if (request instanceof InstallSnapshotRequest
+        || (request instanceof AppendEntriesRequest append
+            && (append.hasData() || append.getEntriesCount() > 0))) {
+      stallDetector.recordCall(nodeId, call);
+    }
+    return call;
   }
 
   /** Applies to the replica's own requests too, since a candidate votes for itself. */

@@ -44,12 +44,17 @@ final class ReplicaCluster implements AutoCloseable {
   private final Set<Integer> pausedNodeIds = new HashSet<>();
 
   ReplicaCluster(Path directory, int nodeCount, int groupCount) throws IOException {
+    this(directory, nodeCount, groupCount, Settings.DEFAULTS);
+  }
+
+  ReplicaCluster(Path directory, int nodeCount, int groupCount, Settings settings)
+      throws IOException {
     this.directory = directory;
     this.groupCount = groupCount;
     reservePorts(nodeCount);
     Files.writeString(
         directory.resolve("node.properties"),
-        Settings.DEFAULTS
+        settings
             .with(ReplicationSettings.MARK_DIRECTORY, directory.toString())
             .with(ReplicationSettings.LOG_SIZE, "2MiB")
             .toPropertiesText());

@@ -12,11 +12,13 @@ import io.listguard.common.Futures;
 import io.listguard.common.Settings;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
+import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.storage.RowBatch;
 import java.io.BufferedReader;
 import java.io.FileOutputStream;
@@ -40,6 +42,7 @@ final class ReplicaProcess {
   private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
   private final PrintStream acknowledgements;
   private final ReplicaHost host;
+  private final RejectionDelay rejectionDelay = new RejectionDelay();
   private volatile boolean incrementing;
 
   private ReplicaProcess(ReplicationConfig config, Path acknowledgementFile) throws IOException {
@@ -69,12 +72,18 @@ final class ReplicaProcess {
     RpcServer server =
         RpcServer.builder(
                 EventLoops.getShared(), token -> Principal.newBuilder().setIndexNode(true).build())
-            .addService(RpcService.RAFT, RaftRequest.parser(), process.host)
+            .addService(RpcService.RAFT, RaftRequest.parser(), process::handleRaftRequest)
             .start(addresses.get(nodeId));
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     input.lines().forEach(line -> System.out.println(process.answerRequest(line)));
     process.host.close();
     server.close();
+  }
+
+  private CompletableFuture<RpcMessage<RaftResponse>> handleRaftRequest(
+      Principal principal, RpcMessage<RaftRequest> request) {
+    return host.handle(principal, request)
+        .thenCompose(reply -> rejectionDelay.delayReply(request, reply));
   }
 
   private String answerRequest(String line) {
@@ -92,6 +101,9 @@ final class ReplicaProcess {
       case "step-down" -> runAction(getLeadership(id)::stepDown);
       case "start-load" -> runAction(this::startLoad);
       case "stop-load" -> runAction(() -> incrementing = false);
+      case "hold-rejections" -> runAction(rejectionDelay::holdRejections);
+      case "await-rejections" -> rejectionDelay.awaitRejections().thenApply(ignored -> "ok");
+      case "release-rejections" -> runAction(rejectionDelay::releaseRejections);
       case "roles" ->
           completedFuture(
               host.getStatus().stream().map(status -> status.role().name()).collect(joining(" ")));

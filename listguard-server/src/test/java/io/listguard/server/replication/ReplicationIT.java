@@ -3,8 +3,13 @@ package io.listguard.server.replication;
 import static io.listguard.server.replication.ReplicaCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import io.listguard.common.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -142,6 +147,54 @@ final class ReplicationIT {
           () -> assertThat(cluster.getRoles(3)).hasSize(GROUP_COUNT).doesNotContain("RECOVERING"));
       assertNothingLost(cluster);
     }
+  }
+
+  @Test
+  void followerCatchesUpIfTheLogIsTruncatedDuringItsProbe() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, 1)) {
+      cluster.awaitReply("put 0 key old");
+      cluster.assertReplicasEqual(0);
+      cluster.killNodes(2);
+      cluster.runRequest(cluster.awaitReply("put 0 key new").nodeId(), "step-down 0");
+      cluster.awaitReply("put 0 key newest");
+
+      // The follower rejects the new term's probe and heartbeat, but the replies are delayed.
+      cluster.launchNode(2);
+      cluster.runRequest(2, "hold-rejections");
+      cluster.runRequest(2, "start");
+      cluster.runRequest(2, "await-rejections");
+      overflowLog(cluster);
+      cluster.runRequest(2, "release-rejections");
+      cluster.assertReplicasEqual(0);
+    }
+  }
+
+  @Test
+  void snapshotTransferIsThrottled() throws IOException {
+    Settings settings = Settings.DEFAULTS.with(ReplicationSettings.SNAPSHOT_RATE, "1MiB");
+    try (var cluster = new ReplicaCluster(directory, 3, 1, settings)) {
+      for (int i = 0; i < 6; i++) {
+        cluster.awaitReply("fill 0 row" + i + " " + (1 << 20));
+      }
+      cluster.killNodes(2);
+      cluster.eraseDisk(2);
+      overflowLog(cluster);
+      cluster.startNodes(2);
+      var stopwatch = Stopwatch.createStarted();
+      AWAIT.untilAsserted(() -> assertThat(cluster.getRoles(2)).doesNotContain("RECOVERING"));
+      // The rate limiter allows a burst of one second, and does not delay the last chunk.
+      assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(4));
+    }
+  }
+
+  /** Overwrites one row until node 0 has deleted every log segment that it has now. */
+  private static void overflowLog(ReplicaCluster cluster) throws IOException {
+    Path segment = Iterables.getLast(cluster.listLogSegments(0));
+    AWAIT.until(
+        () -> {
+          cluster.awaitReply("fill 0 large 200000");
+          return !Files.exists(segment);
+        });
   }
 
   private static void assertNothingLost(ReplicaCluster cluster) throws IOException {
