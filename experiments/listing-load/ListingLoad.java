@@ -39,7 +39,7 @@ public final class ListingLoad {
       String[] fields = step.split(":");
       List<ListGuardClient> clients =
           Stream.of(cluster.getEnvironment().get("LISTGUARD_ENDPOINTS").split(","))
-              .map(node -> ListGuardClient.builder().environment(cluster.getEnvironment()).endpoints(node))
+              .map(node -> ListGuardClient.builder().environment(cluster.getEnvironment()).fixedEndpoints(node))
               .map(builder -> builder.timeout(Duration.ofMinutes(1)))
               .map(builder -> builder.listingCacheSize(fields[0].equals("repeat") ? 1 << 28 : 0).build())
               .toList();

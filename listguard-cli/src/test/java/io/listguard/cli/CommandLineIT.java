@@ -27,6 +27,9 @@ class CommandLineIT {
       """
           .formatted(CLUSTER);
 
+  private static final String AWAIT_RECOVERY =
+      "timeout 60 bash -c 'while listguard status --json | grep -q recovering; do :; done'";
+
   @TempDir static Path directory;
   private static PortRange ports;
 
@@ -206,6 +209,53 @@ class CommandLineIT {
   void printsTheHadoopJarAndACompletionScript() throws IOException {
     assertThat(Path.of(readOutput("listguard classpath").strip())).isNotEmptyFile();
     assertThat(readOutput("source <(listguard completion); complete -p")).contains("listguard");
+  }
+
+  @Test
+  void confirmDiskEndsTheWaitForADeadNode() throws IOException {
+    LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER));
+    readOutput("listguard mkdir /confirmed; " + AWAIT_RECOVERY);
+    cluster.getProcess("index-2").kill();
+    cluster.getProcess("index-1").stop();
+    cluster.getProcess("index-1").start();
+    readOutput(
+        "timeout 60 bash -c 'until listguard status | grep \"disk may be old\"; do :; done'");
+    assertFailure("listguard status", 1, "unavailable");
+
+    assertThat(readOutput("listguard node confirm-disk 1; listguard ls /"))
+        .contains("Confirmed 3 waiting replicas of node 1.", "/confirmed/");
+    readOutput("listguard cluster start --directory \"$cluster\"");
+  }
+
+  @Test
+  void addsReplacesAndRemovesANode() throws IOException {
+    String output =
+        readOutput(
+            """
+            start_node() {
+              port=$((%d + 3 * $1))
+              peer=127.0.0.1:$((port + 1))
+              mkdir node-$1
+              sed -e "s/^node.id=.*/node.id=$1/" -e "/^cluster.peers=/s/$/,$1=$peer/" \
+                -e "/^node.client-address=/s/[0-9]*$/$port/" \
+                -e "/^node.peer-address=/s/[0-9]*$/$((port + 1))/" \
+                -e "/^node.http-address=/s/[0-9]*$/$((port + 2))/" \
+                "$cluster/index-0/index-0.properties" > node-$1/settings
+              listguard server --config node-$1/settings &> node-$1/log &
+            }
+            trap 'kill $(jobs -p); wait' EXIT
+            start_node 3
+            timeout 120 listguard node add 3 $peer
+            start_node 4
+            timeout 120 listguard node replace 3 4 $peer
+            ls -d node-4/data/group-* > /dev/null
+            timeout 120 listguard node remove 4
+            """
+                .formatted(ports.getBasePort()));
+
+    assertThat(output).contains("Added node 3.", "Replaced node 3 with node 4.", "Removed node 4.");
+    assertThat(readOutput(AWAIT_RECOVERY + "; listguard status")).contains("3 of 3 nodes up");
+    assertFailure("listguard node remove 2", 1, "each group needs 3 nodes");
   }
 
   @Test

@@ -104,7 +104,7 @@ class SecurityIT {
         cluster.getProcess(nodeName).getSettings().get(NodeSettings.CLIENT_ADDRESS);
     return ListGuardClient.builder()
         .environment(cluster.getEnvironment())
-        .endpoints(address.toString())
+        .fixedEndpoints(address.toString())
         .token(token)
         .timeout(TIMEOUT)
         .build();

@@ -35,6 +35,7 @@ public final class ClientBuilder {
   public static final int DEFAULT_PART_SIZE = 16 << 20;
 
   private static final String ENDPOINTS = "LISTGUARD_ENDPOINTS";
+  private static final String DISCOVERY = "LISTGUARD_DISCOVERY";
   private static final String TOKEN = "LISTGUARD_TOKEN";
   private static final String CA_CERTIFICATE = "LISTGUARD_CA_CERTIFICATE";
 
@@ -60,9 +61,14 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the index nodes, as {@code host:port} separated by commas. */
+  /** Sets index nodes, as {@code host:port} separated by commas. They tell of the others. */
   public ClientBuilder endpoints(String endpoints) {
     return environment(Map.of(ENDPOINTS, endpoints));
+  }
+
+  /** As {@link #endpoints}, but the client never uses another node. */
+  public ClientBuilder fixedEndpoints(String endpoints) {
+    return environment(Map.of(ENDPOINTS, endpoints, DISCOVERY, "false"));
   }
 
   public ClientBuilder token(String token) {
@@ -123,11 +129,18 @@ public final class ClientBuilder {
   /** Returns a new client, which connects on its first call. */
   public ListGuardClient build() {
     List<HostAndPort> endpoints = parseEndpoints(getRequired(ENDPOINTS));
+    String discovery = variables.getOrDefault(DISCOVERY, "true");
+    checkArgument(
+        discovery.matches("true|false"),
+        "%s must be true or false, not '%s'",
+        DISCOVERY,
+        discovery);
     Scheduler clientScheduler = scheduler == null ? SharedScheduler.INSTANCE : scheduler;
     RpcTransport clientTransport = transport == null ? createTransport() : transport;
     StoreConnection storeConnection = createStoreConnection(clientScheduler);
     return new ListGuardClient(
-        new RequestSender(clientScheduler, clientTransport, endpoints, timeout),
+        new RequestSender(
+            clientScheduler, clientTransport, endpoints, discovery.equals("true"), timeout),
         storeConnection,
         partSize,
         listingCacheBytes);

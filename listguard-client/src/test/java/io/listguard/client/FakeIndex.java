@@ -10,6 +10,7 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.protocol.wire.DirectoryHandle;
+import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
@@ -41,6 +42,7 @@ final class FakeIndex implements RpcTransport {
   final SimulatedScheduler scheduler;
   IntFunction<Fault> faultOfNode = node -> Fault.NONE;
   FileEntry file = FileEntry.getDefaultInstance();
+  Endpoints endpoints = Endpoints.getDefaultInstance();
   long directoryId = 1;
   long incarnation = 1;
   int createdFileCount;
@@ -67,7 +69,9 @@ final class FakeIndex implements RpcTransport {
       public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
           RpcService service, RpcMessage<?> request, Parser<T> parser, Duration timeout) {
         return runAttempt(address.getPort(), (Request) request.message(), timeout)
-            .thenApply(response -> RpcMessage.of((T) addClusterTime(response)));
+            .thenApply(
+                response ->
+                    RpcMessage.of((T) addClusterState((Request) request.message(), response)));
       }
 
       @Override
@@ -75,11 +79,13 @@ final class FakeIndex implements RpcTransport {
     };
   }
 
-  private Response addClusterTime(Response response) {
-    return response.toBuilder()
-        .setIncarnation(incarnation)
-        .setTimestamp(scheduler.nanoTime() + 1)
-        .build();
+  private Response addClusterState(Request request, Response response) {
+    Response.Builder builder =
+        response.toBuilder().setIncarnation(incarnation).setTimestamp(scheduler.nanoTime() + 1);
+    if (request.hasEndpointsVersion() && request.getEndpointsVersion() != endpoints.getVersion()) {
+      builder.setEndpoints(endpoints);
+    }
+    return builder.build();
   }
 
   private CompletableFuture<Response> runAttempt(int node, Request request, Duration timeout) {

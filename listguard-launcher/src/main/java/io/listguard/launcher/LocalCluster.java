@@ -98,14 +98,19 @@ public final class LocalCluster implements Closeable {
 
   /** Starts the processes that are not running, and waits until all serve requests. */
   public void start() throws IOException {
-    for (ClusterProcess process : processes) {
+    startProcesses(processes);
+  }
+
+  /** As {@link #start}, for some of the processes. */
+  public void startProcesses(List<ClusterProcess> selected) throws IOException {
+    for (ClusterProcess process : selected) {
       if (!process.isRunning()) {
         startedProcesses.add(process);
         process.start();
       }
     }
-    for (ClusterProcess process : processes) {
-      process.awaitReady(processes);
+    for (ClusterProcess process : selected) {
+      process.awaitReady(selected);
     }
   }
 

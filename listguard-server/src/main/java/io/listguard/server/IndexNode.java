@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
@@ -37,6 +38,7 @@ import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.rpc.BoundedRequestParser;
+import io.listguard.server.rpc.EndpointAdvertiser;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
@@ -157,7 +159,23 @@ public final class IndexNode {
         settings.get(NodeSettings.PARTITION_COUNT) + 1,
         settings.get(NodeSettings.REPLICA_COUNT),
         settings.get(NodeSettings.DATA_DIRECTORY),
-        settings);
+        settings.with(
+            ReplicationSettings.ADVERTISED_ADDRESS, getAdvertisedAddress(settings).toString()));
+  }
+
+  private static HostAndPort getAdvertisedAddress(Settings settings) {
+    HostAndPort address = settings.get(NodeSettings.CLIENT_ADDRESS);
+    String host = address.getHost();
+    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
+      host =
+          settings
+              .get(NodeSettings.PEERS)
+              .getOrDefault(settings.get(NodeSettings.NODE_ID), address)
+              .getHost();
+    }
+    return settings
+        .get(ReplicationSettings.ADVERTISED_ADDRESS)
+        .orElse(HostAndPort.fromParts(host, address.getPort()));
   }
 
   private void start() throws IOException {
@@ -203,7 +221,10 @@ public final class IndexNode {
             next -> new AccessControl(tokens, admin.createHandler(backups.createHandler(next))));
     RpcServer clientServer =
         startClientServer(
-            scheduler.clientLoops, new RequestRecorder(metrics, auditLog, hotDirectories, handler));
+            scheduler.clientLoops,
+            new EndpointAdvertiser(
+                replicas::getClientEndpoints,
+                new RequestRecorder(metrics, auditLog, hotDirectories, handler)));
     resources.register(clientServer::close);
     monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
 

@@ -1,5 +1,6 @@
 package io.listguard.verification;
 
+import io.listguard.verification.scale.FailoverCommand;
 import io.listguard.verification.scale.LargeDirectoryCommand;
 import io.listguard.verification.scale.LargeIndexCommand;
 import io.listguard.verification.scale.NightCommand;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "WORKLOAD",
     subcommands = {
       NightlyCommand.class,
+      FailoverCommand.class,
       NightCommand.class,
       LargeDirectoryCommand.class,
       LargeIndexCommand.class

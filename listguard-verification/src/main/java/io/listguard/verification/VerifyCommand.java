@@ -1,6 +1,7 @@
 package io.listguard.verification;
 
 import io.listguard.verification.faults.FaultsCommand;
+import io.listguard.verification.faults.MembershipCommand;
 import io.listguard.verification.scale.ExistingBucketCommand;
 import io.listguard.verification.scale.HotDirectoryCommand;
 import io.listguard.verification.scale.InterruptedRenameCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "SCENARIO",
     subcommands = {
       FaultsCommand.class,
+      MembershipCommand.class,
       HotDirectoryCommand.class,
       InterruptedRenameCommand.class,
       PruningCommand.class,

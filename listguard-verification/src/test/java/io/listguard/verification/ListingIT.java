@@ -57,7 +57,7 @@ class ListingIT {
     nodeClients =
         Splitter.on(',')
             .splitToStream(cluster.getEnvironment().get("LISTGUARD_ENDPOINTS"))
-            .map(endpoint -> builder.endpoints(endpoint).build())
+            .map(endpoint -> builder.fixedEndpoints(endpoint).build())
             .toList();
   }
 

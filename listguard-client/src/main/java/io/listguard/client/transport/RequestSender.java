@@ -8,11 +8,11 @@ import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the index nodes, with retries and failover. It uses one node, and so one
@@ -29,26 +29,30 @@ public final class RequestSender implements AutoCloseable {
   /** The latest timestamp that a node reported. {@code timestamp} is 0 before the first reply. */
   public record ClusterTime(long incarnation, long timestamp, long receivedNanos) {}
 
-  private record Failover(int nodeIndex, long endNanos) {}
+  private record Failover(RpcChannel channel, long endNanos) {}
 
   private final Scheduler scheduler;
   private final Duration timeout;
-  private final List<RpcChannel> channels = new ArrayList<>();
+  private final NodeChannels nodes;
+  private final boolean discoversNodes;
   private final AtomicReference<ClusterTime> clusterTime =
       new AtomicReference<>(new ClusterTime(0, 0, 0));
-  private volatile Failover failover = new Failover(0, 0);
+  private volatile @Nullable Failover failover;
   private volatile long lastLatencyNanos;
-  private volatile boolean closed;
 
+  /**
+   * With {@code discoversNodes}, the nodes that the cluster advertises replace {@code endpoints}.
+   */
   public RequestSender(
-      Scheduler scheduler, RpcTransport transport, List<HostAndPort> endpoints, Duration timeout) {
+      Scheduler scheduler,
+      RpcTransport transport,
+      List<HostAndPort> endpoints,
+      boolean discoversNodes,
+      Duration timeout) {
     this.scheduler = scheduler;
     this.timeout = timeout;
-    // A random order spreads clients, and the clients of a failed node, over all nodes.
-    for (HostAndPort endpoint : endpoints) {
-      channels.add(
-          scheduler.getRandom().nextInt(channels.size() + 1), transport.openChannel(endpoint));
-    }
+    this.discoversNodes = discoversNodes;
+    nodes = new NodeChannels(scheduler, transport, endpoints, timeout);
   }
 
   /**
@@ -60,6 +64,9 @@ public final class RequestSender implements AutoCloseable {
   }
 
   public CompletableFuture<RpcMessage<Response>> send(Request.Builder request, RetryPolicy policy) {
+    if (discoversNodes) {
+      request.setEndpointsVersion(nodes.getVersion());
+    }
     return new RetriedCall(this, RpcMessage.of(request.build()), policy).start();
   }
 
@@ -77,18 +84,19 @@ public final class RequestSender implements AutoCloseable {
   }
 
   List<RpcChannel> getChannels() {
-    return channels;
+    return nodes.getChannels();
   }
 
-  int getPreferredNode() {
+  /** Returns an index into {@code channels}. */
+  int getPreferredNode(List<RpcChannel> channels) {
     Failover current = failover;
-    return current.nodeIndex() != 0 && scheduler.nanoTime() - current.endNanos() < 0
-        ? current.nodeIndex()
+    return current != null && scheduler.nanoTime() - current.endNanos() < 0
+        ? Math.max(0, channels.indexOf(current.channel()))
         : 0;
   }
 
-  void preferNode(int nodeIndex) {
-    failover = new Failover(nodeIndex, scheduler.nanoTime() + FAILBACK_DELAY.toNanos());
+  void preferNode(RpcChannel channel) {
+    failover = new Failover(channel, scheduler.nanoTime() + FAILBACK_DELAY.toNanos());
   }
 
   void recordLatency(long nanos) {
@@ -101,6 +109,12 @@ public final class RequestSender implements AutoCloseable {
   Duration getHedgeDelay() {
     return Duration.ofNanos(
         Math.max(MIN_HEDGE_DELAY.toNanos(), Math.min(4 * lastLatencyNanos, timeout.toNanos() / 2)));
+  }
+
+  void recordEndpoints(Response response) {
+    if (response.hasEndpoints()) {
+      nodes.adoptEndpoints(response.getIncarnation(), response.getEndpoints());
+    }
   }
 
   void recordClusterTime(Response response) {
@@ -116,12 +130,11 @@ public final class RequestSender implements AutoCloseable {
   }
 
   public boolean isClosed() {
-    return closed;
+    return nodes.isClosed();
   }
 
   @Override
   public void close() {
-    closed = true;
-    channels.forEach(RpcChannel::close);
+    nodes.close();
   }
 }

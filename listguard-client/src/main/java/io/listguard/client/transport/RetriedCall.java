@@ -3,6 +3,7 @@ package io.listguard.client.transport;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.ErrorCode;
@@ -11,6 +12,7 @@ import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class RetriedCall {
   private final Scheduler scheduler;
   private final RpcMessage<Request> request;
   private final RetryPolicy policy;
+  private final List<RpcChannel> channels;
   private final int nodeCount;
   private final int firstNode;
   private final CompletableFuture<RpcMessage<Response>> result = new CompletableFuture<>();
@@ -52,8 +55,9 @@ final class RetriedCall {
     this.scheduler = sender.getScheduler();
     this.request = request;
     this.policy = policy;
-    this.nodeCount = sender.getChannels().size();
-    this.firstNode = sender.getPreferredNode();
+    this.channels = sender.getChannels();
+    this.nodeCount = channels.size();
+    this.firstNode = sender.getPreferredNode(channels);
     this.nextNode = firstNode;
     this.attemptStartNanos = new long[nodeCount];
   }
@@ -89,7 +93,7 @@ final class RetriedCall {
 
   private void sendAttempt(int node, Duration timeout) {
     Futures.addCallback(
-        sender.getChannels().get(node).call(RpcService.CLIENT, request, Response.parser(), timeout),
+        channels.get(node).call(RpcService.CLIENT, request, Response.parser(), timeout),
         reply -> handleReply(node, reply),
         cause ->
             handleFailure(
@@ -102,11 +106,12 @@ final class RetriedCall {
 
   private void handleReply(int node, RpcMessage<Response> reply) {
     Response response = reply.message();
+    sender.recordEndpoints(response);
     if (!response.hasFailure() || !isRetryable(response.getFailure())) {
       sender.recordClusterTime(response);
       sender.recordLatency(scheduler.nanoTime() - attemptStartNanos[node]);
       if (node != firstNode) {
-        sender.preferNode(node);
+        sender.preferNode(channels.get(node));
       }
     }
     if (response.hasFailure()) {

@@ -2,7 +2,9 @@ package io.listguard.server.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
+import io.listguard.common.Settings;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
@@ -29,13 +31,22 @@ final class RaftService {
   private final HostContext host;
   private final Map<Integer, Replica> replicas;
   private final TopologyCoordinator coordinator;
-  private final String zone;
+  private final NodeState configuredState;
 
   RaftService(HostContext host, Map<Integer, Replica> replicas, TopologyCoordinator coordinator) {
     this.host = host;
     this.replicas = replicas;
     this.coordinator = coordinator;
-    this.zone = host.config().settings().get(ReplicationSettings.ZONE);
+    Settings settings = host.config().settings();
+    this.configuredState =
+        NodeState.newBuilder()
+            .setZone(settings.get(ReplicationSettings.ZONE))
+            .setClientAddress(
+                settings
+                    .get(ReplicationSettings.ADVERTISED_ADDRESS)
+                    .map(HostAndPort::toString)
+                    .orElse(""))
+            .build();
   }
 
   CompletableFuture<RpcMessage<RaftResponse>> handleRequest(RpcMessage<RaftRequest> message) {
@@ -85,7 +96,7 @@ final class RaftService {
 
   private NodeState getNodeState() {
     NodeState.Builder state =
-        NodeState.newBuilder().setTopologyVersion(host.topology().get().getVersion()).setZone(zone);
+        configuredState.toBuilder().setTopologyVersion(host.topology().get().getVersion());
     for (int groupId = 0; groupId < host.config().groupCount(); groupId++) {
       Replica replica = replicas.get(groupId);
       RaftLeadership leadership = replica == null ? null : replica.getLeadership();

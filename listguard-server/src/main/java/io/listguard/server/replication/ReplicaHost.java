@@ -14,6 +14,7 @@ import io.listguard.common.Settings;
 import io.listguard.protocol.rpc.RpcHandler;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
 import io.listguard.protocol.wire.Principal;
@@ -281,6 +282,10 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   /** Returns the current members. */
   public ImmutableSortedMap<Integer, HostAndPort> getPeerAddresses() {
     return context.peers().getAddresses();
+  }
+
+  public Endpoints getClientEndpoints() {
+    return context.topology().getEndpoints();
   }
 
   /** Completes when a sync, an apply or a read has failed and the replicas stop. */

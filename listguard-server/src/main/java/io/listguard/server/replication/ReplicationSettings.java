@@ -1,10 +1,12 @@
 package io.listguard.server.replication;
 
+import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
 import io.listguard.common.ValueType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The settings of {@link ReplicaHost}. */
 public final class ReplicationSettings {
@@ -25,6 +27,12 @@ public final class ReplicationSettings {
           BUFFER_SIZE,
           "512MiB",
           "Raft log kept per node. A replica that misses over half of it may need a snapshot.");
+  public static final Setting<Optional<HostAndPort>> ADVERTISED_ADDRESS =
+      new Setting<>(
+          "node.advertised-address",
+          ValueType.ADDRESS.toOptional(),
+          "",
+          "Where clients reach this node. By default `node.client-address`, or if that is a wildcard, its port on this node's host in `cluster.peers`.");
   public static final Setting<Long> SNAPSHOT_RATE =
       new Setting<>(
           "replication.snapshot-rate",
@@ -59,6 +67,7 @@ public final class ReplicationSettings {
           ELECTION_TIMEOUT,
           LOG_SIZE,
           SNAPSHOT_RATE,
+          ADVERTISED_ADDRESS,
           MARK_DIRECTORY,
           ZONE,
           BLOCK_CACHE_SIZE,

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -19,7 +20,9 @@ import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
+import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.transaction.Rows;
 import java.io.BufferedReader;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -123,6 +126,13 @@ final class ReplicaProcess {
       case "remove" -> changeMembers(MembershipChange.newBuilder().setRemovedNodeId(id));
       case "put" -> putRow(id, words.get(2), copyFromUtf8(words.get(3)));
       case "fill" -> putRow(id, words.get(2), createRandomValue(Integer.parseInt(words.get(3))));
+      case "report" ->
+          completedFuture(
+              BaseEncoding.base16().encode(host.reportTerm(id).orElseThrow().toByteArray()));
+      case "confirm" ->
+          getLeadership(id)
+              .confirm(Rows.parse(TermReport.parser(), ByteString.fromHex(words.get(2))))
+              .thenApply(ignored -> "ok");
       case "get" -> readRow(getLeadership(id), words.get(2));
       default -> throw new IllegalArgumentException("Unknown request " + words);
     };

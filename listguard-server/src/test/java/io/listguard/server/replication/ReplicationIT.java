@@ -92,9 +92,12 @@ final class ReplicationIT {
       // Node 3 has no replica.
       AWAIT.until(() -> cluster.sendRequest(3, "leader 0").equals(String.valueOf(successorId)));
 
+      assertThat(cluster.sendRequest(3, "report 0")).startsWith("error");
+      cluster.writeRequest(deposedId, "confirm 0 " + cluster.awaitReply("report 0").text());
       cluster.writeRequest(deposedId, "get 0 key");
       cluster.writeRequest(deposedId, "put 0 key stale");
       cluster.resumeNode(deposedId);
+      assertThat(cluster.readReply(deposedId)).contains("RequestException");
       assertThat(cluster.readReply(deposedId)).startsWith("error");
       assertThat(cluster.readReply(deposedId)).startsWith("error");
       ReplicaCluster.Reply reply = cluster.awaitReply("get 0 key");
@@ -102,6 +105,9 @@ final class ReplicationIT {
 
       cluster.pauseNode((reply.nodeId() + 1) % 3);
       cluster.pauseNode((reply.nodeId() + 2) % 3);
+      String ownReport = cluster.sendRequest(reply.nodeId(), "report 0");
+      assertThat(cluster.sendRequest(reply.nodeId(), "confirm 0 " + ownReport))
+          .contains("RequestException");
       assertThat(cluster.sendRequest(reply.nodeId(), "get 0 key")).contains("RequestException");
       assertThat(cluster.sendRequest(reply.nodeId(), "put 0 key alone")).contains("has ended");
     }

@@ -67,6 +67,7 @@ final class RestartRuleIT {
     cluster.startNodes(B, C);
     assertUnavailable(ELECTION_TIME);
     assertThat(cluster.sendRequest(B, "wait-reason 0")).contains("disk may be old", "node 0");
+    assertThat(cluster.sendRequest(B, "report 0")).startsWith("error");
 
     cluster.startNodes(A);
     assertValue(NEW_VALUE);

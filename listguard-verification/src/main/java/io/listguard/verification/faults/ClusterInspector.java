@@ -2,6 +2,7 @@ package io.listguard.verification.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.TextFormat;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
@@ -22,10 +23,13 @@ import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.MembershipChange;
+import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.verification.history.BucketChecker;
 import io.listguard.verification.history.Violation;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** An operator's view of a cluster: its status, its backlog and direct access to its bucket. */
 public final class ClusterInspector implements AutoCloseable {
@@ -90,6 +95,57 @@ public final class ClusterInspector implements AutoCloseable {
   public ClusterStatus getStatus() throws ListGuardException {
     var request = AdminRequest.newBuilder().setGetClusterStatus(true).build();
     return client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
+  }
+
+  public static int countLedGroups(NodeStatus node) {
+    return node.getLedPartitionsCount() + (node.getLeadsSequencer() ? 1 : 0);
+  }
+
+  @CanIgnoreReturnValue
+  public ClusterStatus awaitStatus(String description, Predicate<ClusterStatus> condition)
+      throws IOException {
+    var request = AdminRequest.newBuilder().setGetClusterStatus(true).build();
+    return pollUntil(description, request, response -> condition.test(response.getClusterStatus()))
+        .getClusterStatus();
+  }
+
+  /** Waits until every member answers and none of its replicas is recovering. */
+  public void awaitRecovery() throws IOException {
+    awaitStatus(
+        "the recovery of every replica",
+        status -> status.getNodesList().stream().allMatch(ClusterInspector::isRecovered));
+  }
+
+  private static boolean isRecovered(NodeStatus node) {
+    return node.getError().isEmpty()
+        && node.getGroupsList().stream().noneMatch(group -> group.getRole().equals("recovering"));
+  }
+
+  /** Returns when the replicas have moved. */
+  void changeMembers(MembershipChange change) throws IOException {
+    var request = AdminRequest.newBuilder().setChangeMembers(change).build();
+    pollUntil(
+        "the membership change",
+        request,
+        response -> response.getMembershipProgress().getComplete());
+  }
+
+  @CanIgnoreReturnValue
+  private AdminResponse pollUntil(
+      String description, AdminRequest request, Predicate<AdminResponse> condition)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + Subtree.ANSWER_TIMEOUT.toNanos();
+    while (true) {
+      AdminResponse response = client.sendAdmin(request, REQUEST_TIMEOUT);
+      if (condition.test(response)) {
+        return response;
+      }
+      if (System.nanoTime() > deadlineNanos) {
+        throw new IOException(
+            "Timeout waiting for " + description + ": " + TextFormat.shortDebugString(response));
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
   }
 
   public Backlog getBacklog(String path) throws ListGuardException {

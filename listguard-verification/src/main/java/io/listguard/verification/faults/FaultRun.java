@@ -5,18 +5,25 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import com.google.common.base.Splitter;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.ListGuardClient;
+import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.ProcessRole;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.UploadPage.PendingUpload;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
-import io.listguard.verification.history.PruningChecker.Prune;
+import io.listguard.simulator.LoggedRequest;
+import io.listguard.verification.history.PruningChecker;
 import io.listguard.verification.history.Violation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** Runs the workload while faults are injected, then checks the histories and the final state. */
 final class FaultRun implements AutoCloseable {
@@ -26,7 +33,7 @@ final class FaultRun implements AutoCloseable {
   private static final int CONVERGENCE_LAG_BOUNDS = 30;
   private static final Duration PINNED_CLIENT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(20);
-  private static final int FAILOVER_CLIENTS_PER_NODE = 8;
+  private static final int FAILOVER_CLIENT_COUNT = 24;
 
   /** A run that is short of a minimum continues for up to {@link #MAX_EXTENSION}. */
   record Length(Duration duration, long minOperationCount, long minFaultCount) {}
@@ -37,6 +44,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   private final List<ListGuardClient> clients = new ArrayList<>();
+  private final Map<String, String> environment;
   private final ClusterInspector inspector;
   private final ObjectStore clientStore;
   private final Findings findings;
@@ -47,19 +55,32 @@ final class FaultRun implements AutoCloseable {
     inspector = new ClusterInspector(environment);
     probe = new PruningProbe(inspector, findings);
     clientStore = new S3ObjectStore(S3Config.fromEnvironment(environment));
+    this.environment = environment;
+    for (int i = 0; i < FAILOVER_CLIENT_COUNT; i++) {
+      clients.add(configureClient().build());
+    }
+  }
+
+  /**
+   * Adds clients that keep asking a stale node, and whose short timeout leaves outcomes unknown.
+   */
+  void addPinnedClients() {
     String endpoints = Objects.requireNonNull(environment.get("LISTGUARD_ENDPOINTS"));
     for (String endpoint : Splitter.on(',').split(endpoints)) {
-      ClientBuilder builder =
-          ListGuardClient.builder()
-              .environment(environment)
-              .store(clientStore)
-              .storeTimeout(STORE_TIMEOUT);
-      for (int i = 0; i < FAILOVER_CLIENTS_PER_NODE; i++) {
-        clients.add(builder.build());
-      }
-      // This client keeps asking a stale node, and its short timeout leaves outcomes unknown.
-      clients.add(builder.endpoints(endpoint).timeout(PINNED_CLIENT_TIMEOUT).build());
+      clients.add(
+          configureClient().fixedEndpoints(endpoint).timeout(PINNED_CLIENT_TIMEOUT).build());
     }
+  }
+
+  private ClientBuilder configureClient() {
+    return ListGuardClient.builder()
+        .environment(environment)
+        .store(clientStore)
+        .storeTimeout(STORE_TIMEOUT);
+  }
+
+  ClusterInspector getInspector() {
+    return inspector;
   }
 
   void runWorkload(int workerCount, Length length, FaultSource faults) throws IOException {
@@ -77,8 +98,7 @@ final class FaultRun implements AutoCloseable {
               || findings.getCount(Findings.FAULT_COUNT) < length.minFaultCount()
               || workload.countAnswers() < length.minOperationCount())) {
         sleepUninterruptibly(ROUND_INTERVAL);
-        faults.runRound(directory);
-        inspector.checkReplicas().ifPresent(findings::addViolation);
+        runRound(faults, directory);
       }
       workload.stopWorkers();
       findings.logEvent("waiting for the bucket to converge");
@@ -92,8 +112,27 @@ final class FaultRun implements AutoCloseable {
     }
   }
 
-  List<Prune> getPrunes() {
-    return probe.getPrunes();
+  /** A failure becomes a violation, so that the workers stop before their histories are checked. */
+  private void runRound(FaultSource faults, RunDirectory directory) {
+    try {
+      faults.runRound(directory);
+      inspector.checkReplicas().ifPresent(findings::addViolation);
+    } catch (IOException | CompletionException e) {
+      findings.addFailure(e);
+    }
+  }
+
+  /** Stops the store, and checks the observed prunes against its request logs. */
+  void checkRequestLogs(LocalCluster cluster, Duration lagBound) throws IOException {
+    var pruning = new PruningChecker(probe.getPrunes());
+    for (ClusterProcess store : cluster.getProcesses(ProcessRole.STORE)) {
+      store.stop();
+      try (Stream<String> lines =
+          Files.lines(store.getDataDirectory().resolve(LoggedRequest.FILE_NAME))) {
+        lines.map(LoggedRequest::parse).forEach(pruning::addRequest);
+      }
+    }
+    pruning.findViolations(lagBound).forEach(findings::addViolation);
   }
 
   private void checkBucket(Duration timeout) throws IOException {

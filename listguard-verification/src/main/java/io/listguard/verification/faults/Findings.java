@@ -2,6 +2,7 @@ package io.listguard.verification.faults;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.listguard.common.Futures;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.AvailabilityChecker.Outage;
 import io.listguard.verification.history.Call;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Checks finished histories, and collects the events, counts and violations of a run. */
@@ -39,9 +41,16 @@ final class Findings {
   private final List<Outage> outages = new CopyOnWriteArrayList<>();
   private final SortedMap<String, Long> counts = new ConcurrentSkipListMap<>();
 
+  private volatile boolean requiresAnswers;
+
   Findings(Path outputDirectory, PrintWriter progress) {
     this.outputDirectory = outputDirectory;
     this.progress = progress;
+  }
+
+  /** Makes every refused call and every unknown outcome a violation. */
+  void requireAnswers() {
+    requiresAnswers = true;
   }
 
   /** Checks the history of {@code subtree}, and saves it if a check fails. */
@@ -52,6 +61,7 @@ final class Findings {
         Stream.of(
                 LinearizabilityChecker.checkHistory(operations),
                 AvailabilityChecker.checkRefusals(operations, outages),
+                AvailabilityChecker.checkAnswers(operations).filter(unused -> requiresAnswers),
                 AvailabilityChecker.checkDurations(operations, Subtree.CALL_TIMEOUT))
             .flatMap(Optional::stream)
             .toList();
@@ -65,6 +75,12 @@ final class Findings {
 
   private void countOperation(Operation operation) {
     Result result = operation.result();
+    if (result.isAnswer()) {
+      counts.merge(
+          "longest_answer_ms",
+          TimeUnit.NANOSECONDS.toMillis(operation.endNanos() - operation.startNanos()),
+          Math::max);
+    }
     if (result instanceof Result.Refused refused) {
       incrementCount("refused_" + refused.code().name().toLowerCase(Locale.ROOT) + "_count");
     } else {
@@ -88,6 +104,10 @@ final class Findings {
   void addViolation(Violation violation) {
     violations.add(violation);
     logEvent("VIOLATION " + violation);
+  }
+
+  void addFailure(Throwable failure) {
+    addViolation(new Violation(Violation.Kind.NO_PROGRESS, Futures.unwrap(failure).toString()));
   }
 
   void recordFault(String description) {

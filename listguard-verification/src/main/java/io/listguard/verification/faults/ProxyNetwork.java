@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,7 @@ final class ProxyNetwork implements Closeable {
         Socket accepted = listener.accept();
         threads.execute(() -> forwardConnection(accepted, route, targetPort));
       }
-    } catch (IOException e) {
+    } catch (IOException | RejectedExecutionException e) {
       LOG.debug("The proxy of {} stopped", route, e);
     }
   }
@@ -87,7 +88,7 @@ final class ProxyNetwork implements Closeable {
         var target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
       threads.execute(() -> copyBytes(target, accepted, route.reverse()));
       copyBytes(accepted, target, route);
-    } catch (IOException e) {
+    } catch (IOException | RejectedExecutionException e) {
       LOG.debug("Cannot connect to port {} for {}", targetPort, route, e);
     } finally {
       acceptedSockets.remove(accepted);

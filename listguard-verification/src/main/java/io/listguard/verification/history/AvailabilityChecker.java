@@ -31,6 +31,14 @@ public final class AvailabilityChecker {
                 new Violation(Violation.Kind.ANSWERED_WITHOUT_QUORUM, operation.toString()));
   }
 
+  /** Reports the first operation that got no answer. */
+  public static Optional<Violation> checkAnswers(List<Operation> operations) {
+    return operations.stream()
+        .filter(operation -> !operation.result().isAnswer())
+        .findFirst()
+        .map(operation -> new Violation(Violation.Kind.CALL_FAILED, operation.toString()));
+  }
+
   /** Reports the first operation that did not return within {@code timeout}. */
   public static Optional<Violation> checkDurations(List<Operation> operations, Duration timeout) {
     return operations.stream()

@@ -9,6 +9,8 @@ public record Violation(Kind kind, String message) {
     BUCKET_NOT_CONVERGED,
     REPLICAS_DIFFER,
     PARTITION_OVERLOADED,
+    /** A call was refused, or its outcome is unknown, although a quorum existed throughout. */
+    CALL_FAILED,
     /** A call outlived its timeout, or a cluster without faults did not serve requests. */
     NO_PROGRESS,
     /** The run proves nothing: it had too little load, or the checker reached its step limit. */

@@ -142,7 +142,8 @@ public final class InterruptedRenameCommand extends ScenarioCommand {
       String endpoint = coordinator.getSettings().get(NodeSettings.CLIENT_ADDRESS).toString();
       OpenLoop reads;
       // Closing the client drops its connection and ends its retries, as a crash does.
-      try (ListGuardClient client = context.createClientBuilder().endpoints(endpoint).build()) {
+      try (ListGuardClient client =
+          context.createClientBuilder().fixedEndpoints(endpoint).build()) {
         prepareCoordinator(client, directory.getParent());
         reads = startReads(List.of(directory));
         directory.checkEachRead();

@@ -148,6 +148,7 @@ public class NightlyCommand extends ScenarioCommand {
       context.waitForEmptyBacklog(JobParents.AUTHORITATIVE_ROOT);
     }
     NightlyMeasurement last = measureRates(context, workload);
+    measureFaults(context, last);
     if (awaitConverged) {
       workload.checkConvergence();
       context.putFigure(
@@ -155,6 +156,8 @@ public class NightlyCommand extends ScenarioCommand {
     }
     reportAnomalies(context, direct, guarded);
   }
+
+  void measureFaults(ScenarioContext context, NightlyMeasurement load) throws IOException {}
 
   void reportAnomalies(
       ScenarioContext context, CommitProbe.Anomalies direct, CommitProbe.Anomalies guarded) {}

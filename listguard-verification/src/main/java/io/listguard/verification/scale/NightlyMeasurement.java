@@ -95,6 +95,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
   private boolean addListingFigures(Map<String, Number> figures, double seconds) {
     boolean met = true;
     long listingCount = 0;
+    long maxMicros = 0;
     for (Map.Entry<String, Histogram> entry : workload.latencies.takeInterval().entrySet()) {
       String name = entry.getKey();
       double p99Millis = entry.getValue().getValueAtPercentile(99) / 1e3;
@@ -103,9 +104,11 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
       figures.put(name + "_p99_ms", p99Millis);
       if (name.contains("listing")) {
         listingCount += entry.getValue().getTotalCount();
+        maxMicros = Math.max(maxMicros, entry.getValue().getMaxValue());
         met &= p99Millis <= (name.equals("first_listing_100000") ? 500 : 100);
       }
     }
+    figures.put("listing_max_ms", maxMicros / 1e3);
     figures.put("listings_per_second", listingCount / seconds);
     context.addCount(ScenarioContext.CHECKED_LISTING_COUNT, listingCount);
     return met;

@@ -159,7 +159,7 @@ final class ScenarioContext implements Closeable {
       if (clientCount > 1000) {
         // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
         Collections.rotate(endpoints, 1);
-        builder.endpoints(String.join(",", Iterables.limit(endpoints, 2)));
+        builder.fixedEndpoints(String.join(",", Iterables.limit(endpoints, 2)));
       }
       clients.add((cachesListings.test(i) ? builder : builder.listingCacheSize(0)).build());
     }

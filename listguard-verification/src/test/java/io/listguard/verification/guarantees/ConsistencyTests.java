@@ -47,7 +47,7 @@ abstract class ConsistencyTests extends ClusterTestBase {
       try (ListGuardClient reader =
           ListGuardClient.builder()
               .environment(cluster.getEnvironment())
-              .endpoints(node.getSettings().get(NodeSettings.CLIENT_ADDRESS).toString())
+              .fixedEndpoints(node.getSettings().get(NodeSettings.CLIENT_ADDRESS).toString())
               .build()) {
         assertThat(reader.list(toPath("")))
             .extracting(ListingEntry::name)

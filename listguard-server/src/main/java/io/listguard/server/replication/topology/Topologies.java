@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
@@ -46,6 +47,22 @@ public final class Topologies {
     return topology.getNodesList().stream()
         .filter(node -> node.getState() != NodeRecord.State.REMOVED)
         .toList();
+  }
+
+  /** Has no address until every active founder has reported its own, as during an upgrade. */
+  static Endpoints createEndpoints(Topology topology) {
+    var endpoints = Endpoints.newBuilder().setVersion(topology.getVersion());
+    for (NodeRecord node : topology.getNodesList()) {
+      if (node.getState() != NodeRecord.State.ACTIVE) {
+        continue;
+      }
+      if (!node.getClientAddress().isEmpty()) {
+        endpoints.addAddresses(node.getClientAddress());
+      } else if (topology.getFounderIdsList().contains(node.getId())) {
+        return Endpoints.getDefaultInstance();
+      }
+    }
+    return endpoints.build();
   }
 
   public static boolean isLeaving(Topology topology, int nodeId) {

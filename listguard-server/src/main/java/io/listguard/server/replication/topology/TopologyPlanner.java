@@ -98,7 +98,7 @@ public final class TopologyPlanner {
     for (NodeRecord.Builder node : nodesById.values()) {
       NodeState state = reachableNodes.get(node.getId());
       if (state != null) {
-        node.setZone(state.getZone());
+        node.setZone(state.getZone()).setClientAddress(state.getClientAddress());
       }
       if (node.getState() == NodeRecord.State.LEAVING && !usedIds.contains(node.getId())) {
         node.setState(NodeRecord.State.REMOVED);

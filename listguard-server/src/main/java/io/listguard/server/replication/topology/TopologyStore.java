@@ -3,6 +3,7 @@ package io.listguard.server.replication.topology;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.proto.Topology;
 import io.listguard.server.replication.proto.TopologyFile;
@@ -26,9 +27,12 @@ import org.slf4j.LoggerFactory;
 public final class TopologyStore {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyStore.class);
 
-  private record Version(Topology topology, List<Members> groups) {
+  private record Version(Topology topology, List<Members> groups, Endpoints endpoints) {
     Version(Topology topology) {
-      this(topology, topology.getGroupsList().stream().map(Members::of).toList());
+      this(
+          topology,
+          topology.getGroupsList().stream().map(Members::of).toList(),
+          Topologies.createEndpoints(topology));
     }
   }
 
@@ -65,6 +69,10 @@ public final class TopologyStore {
 
   public Topology get() {
     return current.topology;
+  }
+
+  public Endpoints getEndpoints() {
+    return current.endpoints;
   }
 
   public Members getMembers(int groupId) {
