@@ -89,6 +89,10 @@ abstract class RestoreCommand extends ClientCommand {
         new BucketBackups(connection)
             .downloadFile(location.substring(BucketBackups.SCHEME.length()), file);
       }
+      if (Files.isDirectory(file)) {
+        throw new IllegalArgumentException(
+            "BACKUP must be one file, but " + file + " is a directory");
+      }
       Restore.restoreBackup(connection, file, report);
     }
   }

@@ -133,7 +133,10 @@ class RestoreTest extends RandomWorkloadTestBase {
 
   /** Checks that every object survives, and that fsck is clean without the hidden ones. */
   private void checkConvergence(Multiset<String> expectedContents) {
-    fixture.awaitIdle("/");
+    // A hidden object can block a copy, for which a _SUCCESS file then waits indefinitely.
+    for (int i = 0; i < 100 && fixture.getBacklog("/").getPendingCount() > 0; i++) {
+      fixture.world.runFor(ReconcilerFixture.LAG);
+    }
     assertThat(getStoredContents()).isEqualTo(expectedContents);
     differences.stream()
         .filter(difference -> difference.kind() == Difference.Kind.HIDDEN)
