@@ -24,6 +24,9 @@ import java.util.concurrent.CompletableFuture;
 record IndexRaces(RaceDriver driver) {
   private static final Message MUTATION = Message.ofKind(Request.BodyCase.MUTATION);
   private static final Message COMMIT = Message.ofKind(SequencerRequest.BodyCase.COMMIT);
+  private static final Message REGISTER_TERM =
+      Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM);
+  private static final Message RESOLVE = Message.ofKind(PartitionRequest.BodyCase.RESOLVE);
 
   /** Old results and outcomes are deleted in steps, so this exceeds the retention by far. */
   private static final Duration EXPIRY_TIME = Deployment.HISTORY_RETENTION.plusSeconds(50);
@@ -50,7 +53,7 @@ record IndexRaces(RaceDriver driver) {
     driver.watchNamespace(1);
     List<Message> outcomeMessages =
         List.of(
-            Message.ofKind(PartitionRequest.BodyCase.RESOLVE),
+            RESOLVE,
             Message.ofKind(SequencerRequest.BodyCase.ABORT),
             Message.ofKind(SequencerRequest.BodyCase.GET_OUTCOME));
     Gate outcomes = driver.gates.delayAll(outcomeMessages::contains);
@@ -110,6 +113,21 @@ record IndexRaces(RaceDriver driver) {
     read.releaseMessages();
   }
 
+  /** A read waits for a resolution that a deposed leader cannot append. */
+  void readDuringFailedResolution() {
+    String source = driver.paths.get(0);
+    String destination = driver.paths.get(1);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.runCalls(new Call.CreateDirectory(source));
+    Gate resolution = driver.suspendCalls(RESOLVE, new Call.Rename(source, destination, false));
+    Gate registration = driver.gates.delayAll(REGISTER_TERM::equals);
+    driver.movePartitions(2);
+    resolution.releaseMessages();
+    driver.startCalls(new Call.Lookup(source), new Call.Lookup(destination));
+    driver.awaitMessages(registration);
+    registration.releaseMessages();
+  }
+
   /** A write reaches a node that leads again, while the registry still names its predecessor. */
   void writeToUnregisteredLeader() {
     String directory = driver.paths.get(0);
@@ -121,8 +139,7 @@ record IndexRaces(RaceDriver driver) {
             Message.ofKind(PartitionRequest.BodyCase.WRITE),
             new Call.CreateDirectory(directory + "/a"));
     driver.movePartitions(2);
-    Gate registration =
-        driver.gates.delayAll(Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM)::equals);
+    Gate registration = driver.gates.delayAll(REGISTER_TERM::equals);
     driver.movePartitions(1);
     write.releaseMessages();
     driver.awaitMessages(registration);

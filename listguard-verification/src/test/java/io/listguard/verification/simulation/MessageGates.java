@@ -24,6 +24,10 @@ final class MessageGates {
       return new Message("listObjects", prefix, false);
     }
 
+    boolean isListing() {
+      return equals(ofListing(key));
+    }
+
     Message toReply() {
       return new Message(kind, key, true);
     }

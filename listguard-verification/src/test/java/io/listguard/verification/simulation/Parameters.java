@@ -51,7 +51,8 @@ record Parameters(
         profile,
         drawOne(random, LagMode.RANDOM, LagMode.WORST_CASE),
         /* lag= */ Duration.ofSeconds(drawOne(random, 4, 8, 12)),
-        /* longestRequest= */ Duration.ofSeconds(drawOne(random, 1, 1, 8)),
+        /* longestRequest= */ Duration.ofSeconds(
+            race.equals(Optional.of(Race.LATE_DELETE)) ? 8 : drawOne(random, 1, 1, 8)),
         /* splitThreshold= */ race.isPresent()
             ? RaceDriver.SPLIT_THRESHOLD
             : drawOne(random, 1, 2, 100),

@@ -24,7 +24,9 @@ enum Race {
   TWO_COPIES_OF_ONE_FILE,
   CROSSED_RENAMES,
   LATE_APPEND_REPLY,
-  LATE_SWITCH;
+  LATE_SWITCH,
+  LATE_DELETE,
+  FAILED_RESOLUTION;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -60,6 +62,8 @@ enum Race {
       case CROSSED_RENAMES -> index.commitCrossedRenames();
       case LATE_APPEND_REPLY -> index.delayAppendReply();
       case LATE_SWITCH -> store.delaySwitch();
+      case LATE_DELETE -> store.applyDeleteLate();
+      case FAILED_RESOLUTION -> index.readDuringFailedResolution();
     }
   }
 }

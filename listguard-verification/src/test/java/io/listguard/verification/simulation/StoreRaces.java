@@ -5,12 +5,15 @@ import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.transaction.Table;
+import io.listguard.simulator.SimulatorControl;
+import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The races between the index, the reconciler and the store. */
 final class StoreRaces {
@@ -143,6 +146,20 @@ final class StoreRaces {
     copyReply.releaseMessages();
   }
 
+  /** The store applies a DELETE's failed attempts after it has acknowledged a later one. */
+  void applyDeleteLate() {
+    driver.addStoreFiles(path);
+    driver.runCalls(new Call.Delete(path, false));
+    Gate delete = driver.gates.delayAll(message -> message.kind().startsWith("deleteObject"));
+    driver.awaitMessages(delete);
+    SimulatorControl store = driver.deployment.bucket.getControl();
+    store.configure(Map.of(SimulatorSettings.LATE_REQUEST_RATE.key(), "1"));
+    delete.releaseMessages();
+    driver.world.runFor(Duration.ofMillis(500));
+    store.configure(Map.of(SimulatorSettings.LATE_REQUEST_RATE.key(), "0"));
+    driver.awaitPrunes();
+  }
+
   /** Another producer replaces a file's object just before the file is deleted. */
   void overwriteOwnedObject() {
     driver.addStoreFiles(path);
@@ -197,17 +214,16 @@ final class StoreRaces {
     driver.paths.forEach(
         destination -> driver.producer.writeForeignObject(destination.substring(1)));
     driver.world.runFor(driver.lag);
-    Gate listings =
-        driver.gates.delayAll(message -> message.equals(Message.ofListing(message.key())));
+    Gate listings = driver.gates.delayAll(Message::isListing);
     driver.runCalls(new Call.AtomicBatch(renames));
     driver.splitRoot();
     driver.runCalls(new Call.AtomicBatch(reverseRenames), new Call.AtomicBatch(renames));
     listings.releaseMessages();
     driver.waitUntil(() -> !driver.listObjects(STAGING_PREFIX).isEmpty());
     driver.world.runFor(driver.lag);
-    for (int nodeId : SimulatedCluster.NODE_IDS) {
-      driver.deployment.cluster.getNode(nodeId).process().pause(Duration.ofSeconds(20));
-    }
-    driver.world.runFor(Duration.ofSeconds(25));
+    Gate verifications = driver.gates.delayAll(Message::isListing);
+    driver.world.runFor(Duration.ofSeconds(30));
+    SimulatedCluster.NODE_IDS.forEach(driver.deployment.cluster::restartNode);
+    verifications.releaseMessages();
   }
 }
