@@ -69,6 +69,9 @@ final class PruningMonitor {
         DirectoryEntry directory = Rows.parse(Slot.parser(), put.value()).getEntry().getDirectory();
         backingPrefixes.put(directory.getDirectoryId(), directory.getBackingPrefix());
       } else if (write instanceof RowBatch.Delete delete
+          && Table.OWNED_OBJECT.contains(delete.key())) {
+        checkSettled(Rows.getText(delete.key(), 0).replace("\0", ""));
+      } else if (write instanceof RowBatch.Delete delete
           && Table.TOMBSTONE.contains(delete.key())) {
         long directoryId = Rows.getNumber(delete.key(), 0);
         String name = Rows.getText(delete.key(), 1);
@@ -115,6 +118,25 @@ final class PruningMonitor {
           new Violation(
               Violation.Kind.PRUNED_WITHOUT_VERIFICATION, key + " was pruned without a HEAD"));
     }
+  }
+
+  /**
+   * The pruner trusts the store about a key that is not owned, so its last write must be visible.
+   */
+  private void checkSettled(String key) {
+    if (key.startsWith(RaceDriver.STAGING_PREFIX) || wasDeletedDirectly.test(key)) {
+      return;
+    }
+    long settledMillis = world.currentTimeMillis() - lag.toMillis();
+    Lists.reverse(requests).stream()
+        .takeWhile(request -> request.timeMillis() > settledMillis)
+        .filter(request -> request.operation().isMutation() && request.key().equals(key))
+        .forEach(
+            request ->
+                violations.add(
+                    new Violation(
+                        Violation.Kind.PRUNED_WITHOUT_VERIFICATION,
+                        "A claim ended within the lag bound after " + request)));
   }
 
   private void checkPrune(String key) {

@@ -85,7 +85,8 @@ final class StoreRaces {
             new Call.Delete(otherPath + "/a.b", false));
     driver.runCalls(new Call.CreateDirectory(path), driver.generatePut(path + "/a.b"));
     driver.waitUntil(() -> driver.hasObject(key + "/a.b"));
-    driver.world.runFor(driver.lag);
+    // By then the renamed file has also switched to its copy.
+    driver.world.runFor(driver.lag.plusSeconds(15));
     List.of(beforeRename, betweenRenames, afterRename, lookups).forEach(Gate::releaseMessages);
   }
 
