@@ -34,6 +34,14 @@ final class ClaimSender {
   private static final long ASSUMED_COPY_BYTES_PER_SECOND = 16 << 20;
   private static final Duration MAX_WINDOW = ObjectStore.MAX_DEADLINE_DISTANCE.minusMinutes(1);
 
+  /**
+   * Small files are copied in sequences that share a permit, which is also held during the claim's
+   * commit.
+   */
+  private static final int MAX_SEQUENCE_LENGTH = 4;
+
+  private static final long MAX_SMALL_FILE_BYTES = 1 << 20;
+
   /** This many keys of a batch delete count as one request. */
   private static final int DELETED_KEYS_PER_PERMIT = 16;
 
@@ -100,7 +108,11 @@ final class ClaimSender {
   private CompletableFuture<List<ClaimedBatch>> startBatch(
       List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
     boolean writing = groups.get(0).get(0).claim().hasWrite();
-    int keyCount = groups.stream().mapToInt(List::size).sum();
+    List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
+    int permitCount =
+        writing
+            ? splitIntoSequences(attempts).size()
+            : 1 + attempts.size() / DELETED_KEYS_PER_PERMIT;
     var claims = new ChangeBatch(context.index(), precondition);
     var claimed = new CompletableFuture<List<ClaimedBatch>>();
     var results = new ChangeBatch(context.index());
@@ -111,7 +123,7 @@ final class ClaimSender {
     Periodic.ignoreResult(
         limiter
             .run(
-                writing ? keyCount : 1 + keyCount / DELETED_KEYS_PER_PERMIT,
+                permitCount,
                 () -> {
                   Futures.forward(
                       Futures.call(context.clock()::readTime)
@@ -177,17 +189,36 @@ final class ClaimSender {
     }
   }
 
+  private static List<List<ClaimAttempt>> splitIntoSequences(List<ClaimAttempt> writes) {
+    return ChangeBatch.partitionByWeight(
+        writes,
+        write -> write.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : MAX_SEQUENCE_LENGTH,
+        MAX_SEQUENCE_LENGTH);
+  }
+
   /** Returns {@code attempts} with the result of each in its claim. */
   private CompletableFuture<List<ClaimAttempt>> sendWrites(List<ClaimAttempt> attempts) {
-    return Futures.mapAll(
-        attempts,
-        attempt ->
-            Futures.call(() -> writer.writeObject(attempt))
-                .handle(
-                    (etag, failure) ->
-                        failure == null
-                            ? attempt.withClaim(acknowledge(attempt).setEtag(etag))
-                            : recordFailure(attempt, Futures.unwrap(failure))));
+    return Futures.mapAll(splitIntoSequences(attempts), this::sendSequence)
+        .thenApply(sequences -> sequences.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<ClaimAttempt>> sendSequence(List<ClaimAttempt> attempts) {
+    List<ClaimAttempt> sent = new ArrayList<>();
+    return Futures.repeatWhile(
+            () ->
+                sendWrite(attempts.get(sent.size()))
+                    .thenAccept(sent::add)
+                    .thenApply(unused -> sent.size() < attempts.size()))
+        .thenApply(unused -> sent);
+  }
+
+  private CompletableFuture<ClaimAttempt> sendWrite(ClaimAttempt attempt) {
+    return Futures.call(() -> writer.writeObject(attempt))
+        .handle(
+            (etag, failure) ->
+                failure == null
+                    ? attempt.withClaim(acknowledge(attempt).setEtag(etag))
+                    : recordFailure(attempt, Futures.unwrap(failure)));
   }
 
   private CompletableFuture<List<ClaimAttempt>> sendDeletes(List<ClaimAttempt> attempts) {

@@ -99,14 +99,17 @@ public final class PruningCommand extends ScenarioCommand {
       reference.toggleFiles(writers, REMAINING_FILE_COUNT);
       CheckedDirectory directory =
           createIndexed("/authoritative", deleteCount + REMAINING_FILE_COUNT);
-      context.putFigure("listing_before_deletes_ms", measureListing(directory));
+      // The same files and shards as after the deletes. The reference directory has one shard.
+      context.putFigure(
+          "listing_before_deletes_ms",
+          measureListing(directory, DirectoryModel.formatName(deleteCount - 1)));
       deleteAndPrune("authoritative", directory, deleteCount);
       context.putFigure(
           "store_requests_per_file_lifetime",
           (context.countStoreRequests(S3Operation.values()) - initialRequestCount)
               / (double) deleteCount);
-      context.putFigure("reference_listing_ms", measureListing(reference));
-      context.putFigure("listing_after_deletes_ms", measureListing(directory));
+      context.putFigure("reference_listing_ms", measureListing(reference, "a"));
+      context.putFigure("listing_after_deletes_ms", measureListing(directory, "a"));
     }
 
     void pruneMerged(int deleteCount) throws IOException {
@@ -269,11 +272,8 @@ public final class PruningCommand extends ScenarioCommand {
       }
     }
 
-    /**
-     * Returns the median time to list the first 100 files, each time in a distinct range so that
-     * the index is scanned.
-     */
-    private double measureListing(CheckedDirectory directory) {
+    /** Returns the median time of a listing whose distinct range makes it scan the index. */
+    private double measureListing(CheckedDirectory directory, String startAfter) {
       return ScenarioContext.measureMedianMillis(
           TIMED_LISTING_COUNT,
           i ->
@@ -283,8 +283,8 @@ public final class PruningCommand extends ScenarioCommand {
                       directory.model().getPath(),
                       ListOptions.CHILDREN
                           .withEtags()
-                          .withStartAfter("a" + i)
-                          .withPageSize(REMAINING_FILE_COUNT)));
+                          .withStartAfter(startAfter + i)
+                          .withPageSize(1000)));
     }
 
     private long countVerificationRequests() {
