@@ -297,6 +297,11 @@ final class ClaimResolver {
       if (occupant == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
       } else if (occupant == Occupant.NONE
+          && claim.getAttemptCount() == 1
+          && context.monitor().isLagAlarmRaised()) {
+        // A store that is past its bound may show the object again, so the delete is repeated.
+        retry(settled, FileEntry.getDefaultInstance());
+      } else if (occupant == Occupant.NONE
           && (claim.getAcknowledged() || !claim.getProblem().isEmpty())) {
         getDecision(settled).verifiedDeletes.add(settled.key());
       } else {

@@ -57,8 +57,12 @@ final class ReconcilerMonitor {
       }
     }
 
+    synchronized boolean isRaised() {
+      return !message.isEmpty() && scheduler.nanoTime() - raisedNanos < duration.toNanos();
+    }
+
     synchronized void addTo(NodeStatus.Builder status) {
-      if (!message.isEmpty() && scheduler.nanoTime() - raisedNanos < duration.toNanos()) {
+      if (isRaised()) {
         status.addWarnings(message);
       }
     }
@@ -111,6 +115,10 @@ final class ReconcilerMonitor {
 
   void reportStoreChange(String key, boolean exists) {
     storeChangeObserver.accept(key, exists);
+  }
+
+  boolean isLagAlarmRaised() {
+    return lagAlarm.isRaised();
   }
 
   void reportLagViolation(String observation) {

@@ -350,6 +350,39 @@ class ReconcilerTest {
   }
 
   @Test
+  void deletesAreVerifiedTwiceAfterALagViolation() {
+    String[] keys = createKeys("d/", 60);
+    addObjects(keys);
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(),
+                "worst-case",
+                SimulatorSettings.DELETE_LAG.key(),
+                "16s"));
+    fixture.deletePath("/" + keys[0]);
+    fixture.world.runFor(LAG);
+    Arrays.stream(keys).skip(1).forEach(key -> fixture.deletePath("/" + key));
+    for (int i = 0; i < 200 && fixture.getLagViolationCount() == 0; i++) {
+      fixture.world.runFor(Duration.ofMillis(100));
+    }
+    // The later deletes are still past the bound, and now show in some answers.
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(),
+                "random",
+                SimulatorSettings.DELETE_LAG.key(),
+                "4s"));
+    for (int i = 0; i < 80; i++) {
+      fixture.world.runFor(Duration.ofMillis(250));
+      assertThat(fixture.listKeys()).containsExactly("d/");
+    }
+  }
+
+  @Test
   void massDeleteTakesUnderOneRequestPerHundredTombstones() {
     String[] keys = createKeys("d/part-", 3000);
     addObjects(keys);
