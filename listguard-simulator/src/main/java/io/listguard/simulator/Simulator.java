@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class Simulator {
   private final Settings settings;
   private final Scheduler scheduler;
+
+  /** Separate from the scheduler, where a listing would queue behind batch deletes. */
+  private final Executor shardExecutor;
+
   private final EventLoops eventLoops;
   private final int shardIndex;
   private final FaultInjector faults;
@@ -45,6 +50,7 @@ public final class Simulator {
     this.settings = settings;
     int threadCount = settings.get(SimulatorSettings.THREAD_COUNT);
     scheduler = new SystemScheduler("simulator", threadCount);
+    shardExecutor = new SystemScheduler("shard", threadCount);
     eventLoops = new EventLoops("network", threadCount);
     shardIndex = settings.get(SimulatorSettings.SHARD_INDEX);
     faults = new FaultInjector(scheduler, settings);
@@ -82,11 +88,11 @@ public final class Simulator {
     if (target != shardIndex) {
       CompletableFuture<ShardResponse> response = peers.send(target, request);
       // Merging and formatting a page would hold up the network thread for milliseconds.
-      return request.hasList() ? response.thenApplyAsync(page -> page, scheduler) : response;
+      return request.hasList() ? response.thenApplyAsync(page -> page, shardExecutor) : response;
     }
     return request.hasReadKey() || request.hasWrite()
         ? CompletableFuture.completedFuture(shard.handle(request))
-        : CompletableFuture.supplyAsync(() -> shard.handle(request), scheduler);
+        : CompletableFuture.supplyAsync(() -> shard.handle(request), shardExecutor);
   }
 
   private Principal authenticatePeer(String token) {

@@ -28,7 +28,7 @@ public final class SimulatorSettings {
           3,
           1,
           256,
-          "The number of network threads, and of threads for listings and batch deletes.");
+          "The number of network threads, of listing threads and of batch delete threads.");
   public static final Setting<Path> DATA_DIRECTORY =
       Setting.ofPath("simulator.data-directory", "data", "Holds the objects and `requests.log`.");
   public static final Setting<Boolean> LOG_REQUESTS =
