@@ -33,6 +33,9 @@ caller, and from 2.0-2.2 s to 1.3-1.5 s of index CPU per listing. That was one r
 a load average of 14 to 53, and it measures the ranges alone: it has no adoption, index entry or next page.
 The other changes have no figure of their own. Parsing the XML is now the largest cost.
 
+With these changes, entry 065 and the new thread layout, the full scenario passed on 32 cores: 915,557 listings,
+1,979 reads/s in its last phase, and no violation.
+
 ## Rejected
 
 - **Joining a store read that began before the request** would halve the wait, and the observation rule

@@ -3,7 +3,7 @@
 ## Problem
 
 The first listing after a commit loads the directory on each node. Entry 063 measured 1.6 s of CPU for
-100,000 files, against a limit of 500 ms. Most of that was compilation in new JVMs: warm nodes took 0.4 s.
+100,000 files, against a limit of 500 ms. Most of that was probably compilation in new JVMs: warm nodes took 0.4 s.
 In their profile, RocksDB's iterator took 17%, sorting names as strings 17%, and parsing, encoding and
 parsing again each slot 17%.
 

@@ -49,3 +49,22 @@ of 1.2 MB on one event loop; ten bursts each.
 | before | 0.36 to 0.56 ms | 148 to 517 ms |
 | length prefixes as slices of one buffer (not kept) | 0.35 to 0.47 ms | 220 to 355 ms |
 | that and **one large reply per iteration** (`LargeReplyQueue`) | 0.30 to 0.42 ms | 27 to 60 ms |
+
+## On 32 cores
+
+One run of `bench large-directory --full`, with 12 s per rate, the clients on the same machine, and 320,520 checked
+listings of 100,000 files.
+
+| workload | p99 | index cores | client cores |
+| --- | --- | --- | --- |
+| 500 first listings/s | 13 ms | 1.1 | 2.3 |
+| 5,000 first listings/s | 45 ms | 5.1 | 20.3 |
+| 5,000 repeated listings/s | 10 ms | 2.7 | 17.9 |
+| 8,000 repeated listings/s | 1.3% dropped | 4.3 | 26.3 |
+| 47 commits/s under 500 first listings/s | 10.5 ms | 2.5 | 2.3 |
+
+After a commit, the first of 2,000 readers finished in 71 to 147 ms and the last in 379 to 806 ms. The very first
+directory that the new JVMs listed took 949 and 1,554 ms.
+
+The clients are the limit, at 36 ns per entry. A repeated listing costs the index 0.53 ms although it sends no entry,
+presumably for its 18 shard requests. One request per node is the next step, and was not tried.

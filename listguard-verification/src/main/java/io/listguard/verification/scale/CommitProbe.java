@@ -134,12 +134,12 @@ final class CommitProbe {
   }
 
   static Anomalies runOnStore(ScenarioContext context) {
-    return new CommitProbe(new DirectStorage(context.getInspector())).runJobs("direct");
+    return new CommitProbe(new DirectStorage(context.getInspector()))
+        .runJobs(context.getGenerator().getOwnPath("direct"));
   }
 
-  static Anomalies runOnListGuard(ClientPool clients) {
-    return new CommitProbe(new GuardedStorage(clients))
-        .runJobs(JobParents.AUTHORITATIVE_ROOT.substring(1) + "/probe");
+  static Anomalies runOnListGuard(ClientPool clients, String root) {
+    return new CommitProbe(new GuardedStorage(clients)).runJobs(root.substring(1) + "/probe");
   }
 
   private Anomalies runJobs(String parent) {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -68,6 +69,13 @@ public final class FailoverCommand extends NightlyCommand {
       names = "--recovery-time",
       description = "Load after each restart. Clients return to a node after 30 s.")
   private Duration recoveryTime = Duration.ofSeconds(30);
+
+  @Override
+  Optional<String> findUsageError() {
+    return getGenerator().existingCluster
+        ? Optional.of("failover cannot fail the nodes of an --existing-cluster")
+        : super.findUsageError();
+  }
 
   @Override
   void reportFigures(ScenarioContext context, String prefix, Map<String, Number> figures) {

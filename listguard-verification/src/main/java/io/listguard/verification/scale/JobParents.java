@@ -1,9 +1,11 @@
 package io.listguard.verification.scale;
 
 import com.google.common.base.Strings;
+import io.listguard.client.ListGuardException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.simulator.GeneratedObjects;
+import io.listguard.verification.history.Violation;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +22,6 @@ import java.util.stream.IntStream;
  * The directories that jobs commit into. Every tenth job gets one that is merged with the store.
  */
 final class JobParents {
-  static final String AUTHORITATIVE_ROOT = "/tables";
   static final String TEMPORARY_NAME = "_temporary";
   static final GeneratedObjects EXISTING_OBJECTS = new GeneratedObjects(2_000_000_000L, 1);
 
@@ -30,16 +31,27 @@ final class JobParents {
 
   private final AtomicInteger jobCount = new AtomicInteger();
   private final List<Job> jobsInMergedParents = new CopyOnWriteArrayList<>();
+  private final String authoritativeRoot;
+  private final int firstTable;
 
-  private static String getMergedPath(int table) {
-    return NamespacePath.parse("/" + EXISTING_OBJECTS.getDirectory(table, 0).prefix())
+  JobParents(LoadGenerator generator) {
+    authoritativeRoot = getAuthoritativeRoot(generator);
+    firstTable = generator.getUniqueIndex() * MERGED_COUNT;
+  }
+
+  static String getAuthoritativeRoot(LoadGenerator generator) {
+    return generator.getOwnPath("/tables");
+  }
+
+  private String getMergedPath(int index) {
+    return NamespacePath.parse("/" + EXISTING_OBJECTS.getDirectory(firstTable + index, 0).prefix())
         .getParent()
         .toString();
   }
 
   /** Returns a path under which a job's directory is at depth 4 to 7. */
-  private static String getAuthoritativePath(int index) {
-    return AUTHORITATIVE_ROOT
+  private String getAuthoritativePath(int index) {
+    return authoritativeRoot
         + "/database-"
         + index / 8
         + "/table-"
@@ -47,7 +59,12 @@ final class JobParents {
         + String.join("", List.of("/year=2027", "/month=01", "/day=08").subList(0, index % 4));
   }
 
-  void createDirectories(ScenarioContext context) {
+  void createDirectories(ScenarioContext context) throws ListGuardException {
+    if (!context.getClient().exists(getMergedPath(MERGED_COUNT - 1))) {
+      throw new ViolationException(
+          Violation.Kind.INCONCLUSIVE,
+          "The store needs simulator.generated-objects=" + EXISTING_OBJECTS.objectCount());
+    }
     context.runCalls(
         MERGED_COUNT + AUTHORITATIVE_COUNT,
         4,
@@ -111,7 +128,7 @@ final class JobParents {
 
   /** Checks G8 for everything that the jobs wrote. */
   void checkBucket(ScenarioContext context) throws IOException {
-    context.checkBucket(AUTHORITATIVE_ROOT);
+    context.checkBucket(authoritativeRoot);
     for (int table = 0; table < MERGED_COUNT; table++) {
       context.checkBucket(getMergedPath(table) + "/" + TEMPORARY_NAME);
     }

@@ -3,6 +3,7 @@ package io.listguard.verification.scale;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
+import io.listguard.client.listing.ListOptions;
 import io.listguard.common.ValueType;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,12 +17,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code listguard bench large-directory}. docs/benchmarks.md defines the workloads. */
-@Command(
-    name = "large-directory",
-    description = "List, commit and fill large directories on a new local cluster.")
+@Command(name = "large-directory", description = "List, commit and fill large directories.")
 public final class LargeDirectoryCommand extends ScenarioCommand {
   /** In the order in which they run. The last two leave work for the reconciler. */
   private enum Workload {
@@ -83,6 +83,13 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
   @Option(names = "--duration", description = "Measured time at each rate (2s, full: 20s).")
   private @Nullable Duration duration;
 
+  @Mixin private LoadGenerator generator = new LoadGenerator();
+
+  @Override
+  LoadGenerator getGenerator() {
+    return generator;
+  }
+
   @Override
   void runScenario(ScenarioContext context) throws IOException {
     var run = new Run(context);
@@ -101,7 +108,7 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
     private final ScenarioContext context;
     private final ClientPool writers;
     private final RateSweep sweep;
-    private final int readerCount = selectValue(readerCountOption, 50, 2000);
+    private final int readerCount = generator.getShare(selectValue(readerCountOption, 50, 2000));
     private final List<Integer> listingRates =
         selectValue(firstListingRates, List.of(50), List.of(500));
 
@@ -112,7 +119,9 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
 
     Run(ScenarioContext context) {
       this.context = context;
-      writers = context.createClients(selectValue(writerCount, 100, 5000), index -> false);
+      writers =
+          context.createClients(
+              generator.getShare(selectValue(writerCount, 100, 5000)), index -> false);
       sweep =
           new RateSweep(
               context,
@@ -121,26 +130,27 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
     }
 
     private String takeParentPath() {
-      return "/bench/warehouse/table-" + parentCount++;
+      return generator.getSharedPath("/bench") + "/warehouse/table-" + parentCount++;
     }
 
     private ClientPool createReaders(boolean cacheListings) {
       return context.createClients(readerCount, index -> cacheListings);
     }
 
-    private CommittedDirectory commitDirectory(JobFiles.NameStyle style) throws ListGuardException {
+    private CommittedDirectory commitDirectory(JobFiles.NameStyle style) throws IOException {
       var directory =
           new CommittedDirectory(
               context,
               writers,
-              takeParentPath(),
+              takeParentPath() + "-" + generator.number,
               JobFiles.withStyle(style),
               selectValue(fileCount, 2000, 100_000));
+      context.getBarrier().waitForAll();
       directory.renameAgain(writers).join();
       return directory;
     }
 
-    private void prepareDirectories() throws ListGuardException {
+    private void prepareDirectories() throws IOException {
       if (directories.isEmpty()) {
         for (JobFiles.NameStyle style : JobFiles.NameStyle.values()) {
           directories.add(commitDirectory(style));
@@ -152,7 +162,7 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
       return directories.get(number % directories.size());
     }
 
-    void measureNewReaders() throws ListGuardException {
+    void measureNewReaders() throws IOException {
       try (ClientPool readers = createReaders(/* cacheListings= */ false)) {
         listFromAll(readers, commitDirectory(JobFiles.NameStyle.SPARK), "warm_up");
         for (JobFiles.NameStyle style : JobFiles.NameStyle.values()) {
@@ -238,9 +248,13 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
           () -> new Creates(takeParentPath()));
     }
 
-    /** Fills a new directory, whose listing must then be exactly the acknowledged files. */
+    /**
+     * Fills a new directory, together with the other generators. The listing of this generator's
+     * names must then be exactly its acknowledged files.
+     */
     private final class Creates implements RateSweep.Step {
       private final String path;
+      private final String namePrefix = generator.count == 1 ? "" : generator.number + "-";
       private final JobFiles files = JobFiles.withStyle(JobFiles.NameStyle.SPARK);
       private final AtomicInteger createCount = new AtomicInteger();
       private final LongAdder digest = new LongAdder();
@@ -252,7 +266,7 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
 
       @Override
       public CompletableFuture<Void> startCall() {
-        String name = files.getName(createCount.getAndIncrement());
+        String name = namePrefix + files.getName(createCount.getAndIncrement());
         return writers
             .takeNextClient()
             .putAsync(path + "/" + name, new byte[0], CreateOptions.EXCLUSIVE)
@@ -264,7 +278,10 @@ public final class LargeDirectoryCommand extends ScenarioCommand {
         ViolationException.checkAnswer(
             "The digest of " + path,
             digest.sum(),
-            ListingDigest.hashListing(writers.takeNextClient().list(path)));
+            ListingDigest.hashListing(
+                writers
+                    .takeNextClient()
+                    .list(path, ListOptions.CHILDREN.withNamePrefix(namePrefix))));
         context.addCount("checked_create_count", createCount.get());
       }
     }

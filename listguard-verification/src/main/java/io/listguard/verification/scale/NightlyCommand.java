@@ -13,12 +13,11 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code listguard bench nightly}. docs/benchmarks.md defines the workload. */
-@Command(
-    name = "nightly",
-    description = "Run the commit-and-list cycle on a new local cluster, and check every answer.")
+@Command(name = "nightly", description = "Run the commit-and-list cycle, and check every answer.")
 public class NightlyCommand extends ScenarioCommand {
   @Option(names = "--profile", description = "Sets the defaults: ${COMPLETION-CANDIDATES}.")
   NightlyProfile profile = NightlyProfile.TUNING;
@@ -81,6 +80,13 @@ public class NightlyCommand extends ScenarioCommand {
       description = "Finally wait until every tombstone is pruned, and check the bucket.")
   boolean awaitConverged;
 
+  @Mixin private LoadGenerator generator = new LoadGenerator();
+
+  @Override
+  LoadGenerator getGenerator() {
+    return generator;
+  }
+
   @Override
   Duration getDefaultLag() {
     return getProfile().lag;
@@ -109,6 +115,9 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Override
   Optional<String> findUsageError() {
+    if (generator.existingCluster && (awaitConverged || killedProcessName != null)) {
+      return Optional.of("--existing-cluster excludes --await-converged and --kill-node");
+    }
     return directorySizes == null
             || Set.copyOf(directorySizes).size() == NightlyWorkload.SIZE_CLASS_COUNT
         ? Optional.empty()
@@ -119,19 +128,19 @@ public class NightlyCommand extends ScenarioCommand {
   void runScenario(ScenarioContext context) throws IOException {
     NightlyProfile defaults = getProfile();
     ClientPool writers =
-        context.createClients(
-            requireNonNullElse(writerCount, defaults.writerCount), index -> false);
+        context.createClients(getShare(writerCount, defaults.writerCount), index -> false);
     ClientPool readers =
         context.createClients(
-            requireNonNullElse(readerCount, defaults.writerCount / 3), index -> !noClientCache);
+            getShare(readerCount, defaults.writerCount / 3), index -> !noClientCache);
     var workload =
         new NightlyWorkload(
             context,
             writers,
             readers,
             requireNonNullElse(directorySizes, defaults.getDirectorySizes()));
+    String root = JobParents.getAuthoritativeRoot(generator);
     CommitProbe.Anomalies direct = CommitProbe.runOnStore(context);
-    CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers);
+    CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);
     context.putFigure("direct_reader_wrong_listing_count", direct.wrongListingCount);
     ViolationException.checkAnswer(
         "Wrong listings and stale reads right after a change",
@@ -142,10 +151,10 @@ public class NightlyCommand extends ScenarioCommand {
           Violation.Kind.INCONCLUSIVE, "A direct reader saw no anomaly, so the store did not lag");
     }
 
-    workload.preload(requireNonNullElse(fileCount, defaults.fileCount));
+    workload.preload(getShare(fileCount, defaults.fileCount));
     if (defaults != NightlyProfile.SMALL) {
       // So that the files which the measurement deletes are at their natural keys.
-      context.waitForEmptyBacklog(JobParents.AUTHORITATIVE_ROOT);
+      context.waitForEmptyBacklog(root);
     }
     NightlyMeasurement last = measureRates(context, workload);
     measureFaults(context, last);
@@ -155,6 +164,10 @@ public class NightlyCommand extends ScenarioCommand {
           "pruned_tombstone_count", last.sumOverNodes(status -> status.getPrunedTombstoneCount()));
     }
     reportAnomalies(context, direct, guarded);
+  }
+
+  private int getShare(@Nullable Integer total, int defaultTotal) {
+    return generator.getShare(requireNonNullElse(total, defaultTotal));
   }
 
   void measureFaults(ScenarioContext context, NightlyMeasurement load) throws IOException {}
@@ -177,12 +190,12 @@ public class NightlyCommand extends ScenarioCommand {
                         context,
                         workload,
                         new NightlyMeasurement.Rates(
-                            rate,
-                            rate * lookupsPerListing,
-                            requireNonNullElse(createRate, defaultRate),
-                            requireNonNullElse(deleteRate, defaultRate),
-                            requireNonNullElse(openRate, defaultRate),
-                            requireNonNullElse(mergedListingRate, defaultRate / 100))))
+                            generator.getShare(rate),
+                            generator.getShare(rate) * lookupsPerListing,
+                            getShare(createRate, defaultRate),
+                            getShare(deleteRate, defaultRate),
+                            getShare(openRate, defaultRate),
+                            getShare(mergedListingRate, defaultRate / 100))))
             .toList();
     Duration warmUpTime = requireNonNullElse(warmUp, getProfile().warmUp);
     if (!warmUpTime.isZero()) {

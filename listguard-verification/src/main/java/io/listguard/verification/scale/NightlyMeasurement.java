@@ -24,6 +24,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
 
   /** Returns the figures. {@code conditions_met} is 1 if latencies and rates were within limits. */
   Map<String, Number> run(Duration duration) throws IOException {
+    context.getBarrier().waitForAll();
     workload.latencies.takeInterval();
     Map<String, Double> totalsBefore = readTotals();
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
@@ -121,8 +122,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     totals.put("first_listing_bytes_per_second", workload.firstListingByteCount.doubleValue());
     context.getCpuSeconds().forEach((role, seconds) -> totals.put(role + "_cpu_cores", seconds));
     context
-        .getSimulator()
-        .getRequestCounts()
+        .getStoreRequestCounts()
         .forEach(
             (operation, count) ->
                 totals.put(

@@ -33,7 +33,7 @@ final class NightlyWorkload {
   private final ScenarioContext context;
   private final ClientPool writers;
   private final ClientPool readers;
-  private final JobParents parents = new JobParents();
+  private final JobParents parents;
   private final List<SizeClass> sizeClasses = new ArrayList<>();
 
   NightlyWorkload(
@@ -44,9 +44,12 @@ final class NightlyWorkload {
     this.context = context;
     this.writers = writers;
     this.readers = readers;
+    parents = new JobParents(context.getGenerator());
     for (int size : directorySizes) {
       String changingPath =
-          JobParents.AUTHORITATIVE_ROOT + "/streaming/events/class-" + sizeClasses.size();
+          JobParents.getAuthoritativeRoot(context.getGenerator())
+              + "/streaming/events/class-"
+              + sizeClasses.size();
       sizeClasses.add(
           new SizeClass(
               size,

@@ -30,7 +30,10 @@ record RateSweep(ScenarioContext context, Duration warmUp, Duration duration) {
     Step createStep() throws IOException;
   }
 
-  /** An arrival is dropped while {@code callerCount} calls are in flight. */
+  /**
+   * {@code rates} are those of all generators together. An arrival is dropped while {@code
+   * callerCount} calls of this generator are in flight.
+   */
   void measureRates(String name, List<Integer> rates, int callerCount, StepFactory steps)
       throws IOException {
     if (!warmUp.isZero()) {
@@ -51,8 +54,10 @@ record RateSweep(ScenarioContext context, Duration warmUp, Duration duration) {
   }
 
   @CanIgnoreReturnValue
-  private Map<String, Number> runStep(Step step, int rate, int callerCount, Duration stepDuration)
-      throws IOException {
+  private Map<String, Number> runStep(
+      Step step, int totalRate, int callerCount, Duration stepDuration) throws IOException {
+    context.getBarrier().waitForAll();
+    int rate = context.getGenerator().getShare(totalRate);
     int loopCount = Math.min(callerCount, (rate - 1) / MAX_RATE_PER_THREAD + 1);
     Map<String, Double> cpuSecondsBefore = context.getCpuSeconds();
     long startNanos = System.nanoTime();
@@ -90,6 +95,8 @@ record RateSweep(ScenarioContext context, Duration warmUp, Duration duration) {
                 figures.put(
                     role + "_cpu_cores",
                     (cpuSeconds - cpuSecondsBefore.getOrDefault(role, 0.0)) / seconds));
+    // A check would disturb the generators that are still measuring.
+    context.getBarrier().waitForAll();
     step.checkResult();
     return figures;
   }

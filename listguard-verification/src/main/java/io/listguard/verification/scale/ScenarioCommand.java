@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** Runs one scenario on a cluster of its own, and reports its figures. */
+/** Runs one scenario on a cluster of its own or an existing one, and reports its figures. */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class ScenarioCommand implements Callable<Integer> {
   /** A growing heap touches new pages in collections, which then take up to a second in a VM. */
@@ -67,6 +67,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return Map.of();
   }
 
+  /** A benchmark that can use an existing cluster returns its mixin. */
+  LoadGenerator getGenerator() {
+    return new LoadGenerator();
+  }
+
   boolean isFullSize() {
     return full;
   }
@@ -98,22 +103,26 @@ abstract class ScenarioCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     checkCounts();
     findUsageError()
+        .or(getGenerator()::findUsageError)
+        .or(this::findIgnoredOption)
         .ifPresent(
             message -> {
               throw new ParameterException(command.commandLine(), message);
             });
+    return getGenerator().existingCluster ? runAndReport(null) : runOnNewCluster();
+  }
+
+  private int runOnNewCluster() throws IOException, InterruptedException {
     Path outputDirectory =
         directory == null ? Files.createTempDirectory("listguard-verify-") : directory;
     if (LocalCluster.exists(outputDirectory)) {
       throw new FileAlreadyExistsException(
           outputDirectory.toString(), null, "already holds a cluster");
     }
-    Duration lag = selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
-    Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     ClusterBuilder builder =
         LocalCluster.builder(outputDirectory)
             .setGatewayCount(0)
-            .setMaxLag(lag)
+            .setMaxLag(getLag())
             .setTlsEnabled(tlsEnabled);
     if (isFullSize()) {
       builder
@@ -126,20 +135,48 @@ abstract class ScenarioCommand implements Callable<Integer> {
     // Clients have one endpoint, so a second store process would only add forwarding.
     builder.setStoreNodeCount(1);
 
-    PrintWriter output = command.commandLine().getOut();
-    Optional<Violation> violation;
-    try (LocalCluster cluster = builder.start();
-        var context = new ScenarioContext(cluster, lag, timeout, command.commandLine().getErr())) {
-      context.logProgress("started a cluster in " + outputDirectory);
-      violation = findViolation(context);
-      violation.ifPresent(found -> context.logProgress("VIOLATION " + found));
-      reportPrinter.printReport(output, context.getFigures(), violation.stream().count());
+    int exitStatus;
+    try (LocalCluster cluster = builder.start()) {
+      command.commandLine().getErr().println("Started a cluster in " + outputDirectory);
+      exitStatus = runAndReport(cluster);
     }
 
-    if (violation.isEmpty() && directory == null) {
+    if (exitStatus == 0 && directory == null) {
       MoreFiles.deleteRecursively(outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
-    return violation.isEmpty() ? 0 : 1;
+    return exitStatus;
+  }
+
+  private Duration getLag() {
+    return selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
+  }
+
+  private int runAndReport(@Nullable LocalCluster cluster)
+      throws IOException, InterruptedException {
+    Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
+    PrintWriter progress = command.commandLine().getErr();
+    try (var context = new ScenarioContext(cluster, getGenerator(), getLag(), timeout, progress)) {
+      Optional<Violation> violation = findViolation(context);
+      if (violation.isPresent()) {
+        context.logProgress("VIOLATION " + violation.get());
+        context.getBarrier().reportFailure();
+      }
+      reportPrinter.printReport(getOutput(), context.getFigures(), violation.stream().count());
+      return violation.isEmpty() ? 0 : 1;
+    }
+  }
+
+  private Optional<String> findIgnoredOption() {
+    boolean configuresCluster =
+        maxLag != null
+            || directory != null
+            || !settings.isEmpty()
+            || !indexJvmOptions.isEmpty()
+            || tlsEnabled;
+    return getGenerator().existingCluster && configuresCluster
+        ? Optional.of(
+            "--existing-cluster excludes --max-lag, --directory, --set, --tls and --index-jvm-option")
+        : Optional.empty();
   }
 
   private void checkCounts() {
@@ -156,6 +193,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
   private Optional<Violation> findViolation(ScenarioContext context) throws InterruptedException {
     try {
+      context.getBarrier().waitForAll();
       runScenario(context);
       return Optional.empty();
     } catch (IOException | CompletionException | ViolationException e) {

@@ -1,6 +1,7 @@
 package io.listguard.verification.scale;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
@@ -47,6 +48,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster, clients and figures of one scenario. The first failure ends the scenario. */
 final class ScenarioContext implements Closeable {
@@ -67,24 +69,46 @@ final class ScenarioContext implements Closeable {
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
   private final Stopwatch stopwatch = Stopwatch.createStarted();
-  private final LocalCluster cluster;
+  private final @Nullable LocalCluster cluster;
+  private final LoadGenerator generator;
+  private final GeneratorBarrier barrier;
+  private final Map<String, String> environment;
   private final ClusterInspector inspector;
-  private final SimulatorControl simulator;
+  private final @Nullable SimulatorControl simulator;
   private final Duration maxLag;
   private final Duration waitTimeout;
   private final PrintWriter progress;
 
-  ScenarioContext(LocalCluster cluster, Duration maxLag, Duration waitTimeout, PrintWriter progress)
+  /** {@code cluster} is null for an existing cluster, whose processes cannot be controlled. */
+  ScenarioContext(
+      @Nullable LocalCluster cluster,
+      LoadGenerator generator,
+      Duration maxLag,
+      Duration waitTimeout,
+      PrintWriter progress)
       throws IOException {
     this.cluster = cluster;
     this.maxLag = maxLag;
     this.waitTimeout = waitTimeout;
     this.progress = progress;
-    inspector = new ClusterInspector(cluster.getEnvironment());
-    simulator = cluster.connectSimulator();
+    this.generator = generator;
+    barrier = new GeneratorBarrier(this, generator);
+    environment = cluster == null ? generator.environment : cluster.getEnvironment();
+    inspector = new ClusterInspector(environment);
+    simulator = cluster == null ? null : cluster.connectSimulator();
     resources.register(scheduler::close);
     resources.register(inspector::close);
-    resources.register(simulator::close);
+    if (simulator != null) {
+      resources.register(simulator::close);
+    }
+  }
+
+  LoadGenerator getGenerator() {
+    return generator;
+  }
+
+  GeneratorBarrier getBarrier() {
+    return barrier;
   }
 
   Scheduler getScheduler() {
@@ -92,14 +116,14 @@ final class ScenarioContext implements Closeable {
   }
 
   List<ClusterProcess> getProcesses() {
-    return cluster.getProcesses();
+    return cluster == null ? List.of() : cluster.getProcesses();
   }
 
   /** Returns the CPU time of this process, as {@code client}, and of each role's processes. */
   Map<String, Double> getCpuSeconds() {
     Map<String, Double> totals = new LinkedHashMap<>();
     totals.put("client", getCpuSeconds(ProcessHandle.current()));
-    for (ClusterProcess process : cluster.getProcesses()) {
+    for (ClusterProcess process : getProcesses()) {
       totals.merge(
           ValueType.formatConstant(process.getRole()),
           process.findHandle().map(ScenarioContext::getCpuSeconds).orElse(0.0),
@@ -113,7 +137,7 @@ final class ScenarioContext implements Closeable {
   }
 
   ClusterProcess getProcess(String name) {
-    return cluster.getProcess(name);
+    return requireNonNull(cluster).getProcess(name);
   }
 
   ClusterInspector getInspector() {
@@ -121,7 +145,12 @@ final class ScenarioContext implements Closeable {
   }
 
   SimulatorControl getSimulator() {
-    return simulator;
+    return requireNonNull(simulator);
+  }
+
+  /** Returns the store's requests by operation, or nothing for an existing cluster. */
+  Map<String, Long> getStoreRequestCounts() {
+    return simulator == null ? Map.of() : simulator.getRequestCounts();
   }
 
   ListGuardClient getClient() {
@@ -129,7 +158,7 @@ final class ScenarioContext implements Closeable {
   }
 
   ClusterProcess getIndexNode(int nodeId) {
-    return cluster.getProcesses(ProcessRole.INDEX).get(nodeId);
+    return requireNonNull(cluster).getProcesses(ProcessRole.INDEX).get(nodeId);
   }
 
   Duration getMaxLag() {
@@ -138,7 +167,7 @@ final class ScenarioContext implements Closeable {
 
   ClientBuilder createClientBuilder() {
     return ListGuardClient.builder()
-        .environment(cluster.getEnvironment())
+        .environment(environment)
         .store(inspector.getStore())
         .timeout(ClientPool.CALL_TIMEOUT);
   }
@@ -152,8 +181,7 @@ final class ScenarioContext implements Closeable {
     List<ListGuardClient> clients = new ArrayList<>();
     List<String> endpoints =
         new ArrayList<>(
-            Splitter.on(',')
-                .splitToList(cluster.getEnvironment().getOrDefault("LISTGUARD_ENDPOINTS", "")));
+            Splitter.on(',').splitToList(environment.getOrDefault("LISTGUARD_ENDPOINTS", "")));
     for (int i = 0; i < clientCount; i++) {
       ClientBuilder builder = createClientBuilder();
       if (clientCount > 1000) {
@@ -308,16 +336,17 @@ final class ScenarioContext implements Closeable {
 
   void configureLag(LagMode mode, Duration lag) {
     String text = Units.formatDuration(lag);
-    simulator.configure(
-        Map.of(
-            SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(mode),
-            SimulatorSettings.LIST_LAG.key(), text,
-            SimulatorSettings.DELETE_LAG.key(), text));
+    getSimulator()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(mode),
+                SimulatorSettings.LIST_LAG.key(), text,
+                SimulatorSettings.DELETE_LAG.key(), text));
   }
 
   /** Asks the simulator without lag. */
   boolean hasObjects(String prefix) {
-    return !simulator.listTruth(prefix).isEmpty();
+    return !getSimulator().listTruth(prefix).isEmpty();
   }
 
   Explanation.IndexState getIndexState(String path) throws ListGuardException {
@@ -335,7 +364,7 @@ final class ScenarioContext implements Closeable {
   }
 
   long countStoreRequests(S3Operation... operations) {
-    Map<String, Long> requestCounts = simulator.getRequestCounts();
+    Map<String, Long> requestCounts = getStoreRequestCounts();
     return Arrays.stream(operations)
         .mapToLong(operation -> requestCounts.getOrDefault(operation.name(), 0L))
         .sum();

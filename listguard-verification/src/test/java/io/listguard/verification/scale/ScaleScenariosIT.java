@@ -3,7 +3,10 @@ package io.listguard.verification.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import io.listguard.common.Futures;
 import io.listguard.common.Units;
+import io.listguard.launcher.ClusterBuilder;
+import io.listguard.launcher.LocalCluster;
 import io.listguard.verification.BenchCommand;
 import io.listguard.verification.VerifyCommand;
 import java.io.IOException;
@@ -11,6 +14,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +116,41 @@ class ScaleScenariosIT {
         .assertPassed("disk_bytes_per_entry", "cold_listing_3000_files_ms", "rebuild_caught_up_ms");
   }
 
+  @Test
+  void generatorsShareExistingCluster() throws IOException {
+    ClusterBuilder builder =
+        LocalCluster.builder(directory.resolve("cluster"))
+            .setGatewayCount(0)
+            .setMaxLag(NightlyProfile.SMALL.lag);
+    new NightlyCommand().getClusterSettings().forEach(builder::set);
+    try (LocalCluster cluster = builder.start()) {
+      String creates = "--run=2 --workloads=creates --warm-up=0s --duration=1s";
+      runGenerators(
+              cluster,
+              NightlyCommand::new,
+              "--profile=small --files=100 --sizes=2,4,6,8,10 --duration=2s")
+          .forEach(outcome -> outcome.assertPassed("merged_listings_per_second"));
+      runGenerators(cluster, LargeDirectoryCommand::new, creates)
+          .forEach(outcome -> outcome.assertPassed("checked_create_count"));
+      runGenerators(cluster, LargeDirectoryCommand::new, creates)
+          .forEach(outcome -> outcome.assertFailed("--run 2 .* has already been used"));
+    }
+  }
+
+  private static List<Outcome> runGenerators(
+      LocalCluster cluster, Supplier<ScenarioCommand> commands, String options) {
+    return Futures.mapAll(
+            List.of(1, 2),
+            number -> {
+              ScenarioCommand command = commands.get();
+              command.getGenerator().environment = cluster.getEnvironment();
+              String line = options + " --existing-cluster --generators=2 --generator=" + number;
+              return CompletableFuture.supplyAsync(
+                  () -> executeCommand(command, line.split(" ")), task -> new Thread(task).start());
+            })
+        .join();
+  }
+
   private String removeSafeguard(RemovedSafeguard safeguard) throws IOException {
     return "--index-jvm-option=" + safeguard.createAgentOption(directory);
   }
@@ -119,6 +160,11 @@ class ScaleScenariosIT {
   }
 
   private Outcome runCommand(Object command, String... arguments) {
+    return executeCommand(
+        command, ObjectArrays.concat(arguments, "--directory=" + directory.resolve("cluster")));
+  }
+
+  private static Outcome executeCommand(Object command, String[] arguments) {
     var output = new StringWriter();
     int exitStatus =
         new CommandLine(command)
@@ -126,7 +172,7 @@ class ScaleScenariosIT {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
-            .execute(ObjectArrays.concat(arguments, "--directory=" + directory.resolve("cluster")));
+            .execute(arguments);
     return new Outcome(exitStatus, output.toString());
   }
 }
