@@ -100,7 +100,8 @@ public final class IndexNode {
             scheduler,
             createTransport(scheduler.bulkLoops),
             this::getPeerAddresses,
-            this::reportSequencerTerm);
+            this::reportSequencerTerm,
+            this::isNodeDown);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
     services =
         new IndexServices(
@@ -129,6 +130,10 @@ public final class IndexNode {
 
   private Optional<TermReport> reportSequencerTerm() {
     return replicas.reportTerm(0);
+  }
+
+  private boolean isNodeDown(int nodeId) {
+    return replicas.isNodeDown(nodeId);
   }
 
   private ImmutableSortedMap<Integer, HostAndPort> getPeerAddresses() {

@@ -284,6 +284,11 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return context.peers().getAddresses();
   }
 
+  /** Returns whether {@code nodeId} is a member that has not answered its last ping. */
+  public boolean isNodeDown(int nodeId) {
+    return !context.peers().isReachable(nodeId) && getPeerAddresses().containsKey(nodeId);
+  }
+
   public Endpoints getClientEndpoints() {
     return context.topology().getEndpoints();
   }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +45,24 @@ public final class PeerChannels implements PeerTransport {
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
+  private final IntPredicate failureDetector;
 
   public PeerChannels(
       Scheduler scheduler,
       NettyTransport transport,
       Supplier<Map<Integer, HostAndPort>> addresses,
-      Supplier<Optional<TermReport>> sequencerTerm) {
+      Supplier<Optional<TermReport>> sequencerTerm,
+      IntPredicate failureDetector) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.addresses = addresses;
     this.sequencerTerm = sequencerTerm;
+    this.failureDetector = failureDetector;
+  }
+
+  @Override
+  public boolean isNodeDown(int nodeId) {
+    return failureDetector.test(nodeId);
   }
 
   @Override
@@ -64,6 +73,10 @@ public final class PeerChannels implements PeerTransport {
   /** A small request from an event loop stays on it. Any other continues in the worker pool. */
   @Override
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {
+    // Each of the connections to a silent node would otherwise wait for its own heartbeat timeout.
+    if (isNodeDown(nodeId)) {
+      return CompletableFuture.failedFuture(RpcException.neverSent("Node " + nodeId + " is down"));
+    }
     EventLoop loop =
         scheduler.getCallerExecutor() instanceof EventLoop caller && isSmall(request)
             ? caller

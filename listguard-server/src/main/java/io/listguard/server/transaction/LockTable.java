@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared updates of one partition and their locks. Locks are exclusive and never awaited. */
@@ -28,6 +29,12 @@ final class LockTable {
   private static final class PreparedTransaction {
     final Map<Integer, Update> chunks = new TreeMap<>();
     long deadlineNanos;
+    @Nullable Integer coordinatorId;
+
+    boolean isAbandoned(long nowNanos, IntPredicate isNodeDown) {
+      return nowNanos - deadlineNanos > 0
+          || (coordinatorId != null && isNodeDown.test(coordinatorId));
+    }
   }
 
   private static final class ShardLocks {
@@ -83,6 +90,8 @@ final class LockTable {
     PreparedTransaction transaction =
         transactions.computeIfAbsent(id, unused -> new PreparedTransaction());
     transaction.chunks.put(prepare.getChunkIndex(), prepare.getUpdate());
+    transaction.coordinatorId =
+        prepare.hasCoordinatorNodeId() ? prepare.getCoordinatorNodeId() : null;
     transaction.deadlineNanos =
         nowNanos + TimeUnit.MILLISECONDS.toNanos(prepare.getTimeoutMillis());
     prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey().toByteArray(), id));
@@ -156,9 +165,9 @@ final class LockTable {
     return List.copyOf(holders);
   }
 
-  synchronized List<TransactionId> findAbandoned(long nowNanos) {
+  synchronized List<TransactionId> findAbandoned(long nowNanos, IntPredicate isNodeDown) {
     return transactions.entrySet().stream()
-        .filter(entry -> nowNanos - entry.getValue().deadlineNanos > 0)
+        .filter(entry -> entry.getValue().isAbandoned(nowNanos, isNodeDown))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -29,6 +29,10 @@ final class PartitionClient {
     this.timestamps = timestamps;
   }
 
+  int getNodeId() {
+    return config.nodeId();
+  }
+
   Scheduler getScheduler() {
     return scheduler;
   }

@@ -83,7 +83,7 @@ final class PartitionLeader {
       Periodic.ignoreResult(writer.advanceHorizon(horizon));
     }
     return Futures.mapAll(
-            locks.findAbandoned(scheduler.nanoTime()),
+            locks.findAbandoned(scheduler.nanoTime(), sequencer::isNodeDown),
             id ->
                 sequencer
                     .abort(id)

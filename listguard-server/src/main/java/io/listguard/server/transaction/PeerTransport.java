@@ -17,6 +17,11 @@ public interface PeerTransport {
    */
   CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout);
 
+  /** Returns a failure detector's suspicion, which may be wrong and so affects only liveness. */
+  default boolean isNodeDown(int nodeId) {
+    return false;
+  }
+
   /** Returns the current term of this node's replica of the sequencer, if it has a running one. */
   default Optional<TermReport> reportSequencerTerm() {
     return Optional.empty();

@@ -51,6 +51,10 @@ final class SequencerClient {
     return write(SequencerRequest.newBuilder().setAbort(id)).thenApply(PeerResponse::getOutcome);
   }
 
+  boolean isNodeDown(int nodeId) {
+    return transport.isNodeDown(nodeId);
+  }
+
   CompletableFuture<PeerResponse> registerTerm(PartitionTerm term) {
     return write(SequencerRequest.newBuilder().setRegisterTerm(term));
   }

@@ -63,6 +63,11 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
           public Optional<TermReport> reportSequencerTerm() {
             return peers.reportSequencerTerm();
           }
+
+          @Override
+          public boolean isNodeDown(int nodeId) {
+            return peers.isNodeDown(nodeId);
+          }
         };
     batchPacer = new Pacer(scheduler, BUSY_BATCH_INTERVAL, BUSY_WRITES_PER_SECOND);
     sequencerClient = new SequencerClient(scheduler, config, transport);

@@ -64,7 +64,8 @@ final class TwoPhaseCommit {
                         .setTransactionId(id)
                         .setChunkIndex(chunkCounts.merge(entry.getKey(), 1, Integer::sum))
                         .setUpdate(remaining.next())
-                        .setTimeoutMillis(timeoutMillis);
+                        .setTimeoutMillis(timeoutMillis)
+                        .setCoordinatorNodeId(partitions.getNodeId());
                 return partitions
                     .write(
                         entry.getKey(),
