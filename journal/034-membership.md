@@ -25,4 +25,4 @@
 
 **Result.** ReplicationIT adds and removes nodes under write load, kills the coordinator and a destination during moves, and loses
 no acknowledged write. `node replace` of a killed node in a nearly empty cluster moved 19 replicas in 8 s on a loaded machine.
-Moves of large groups, and the errors that clients see meanwhile, have not been measured. Zones are tested only in the planner.
+Moves of large groups, and the errors that clients see meanwhile, have not been measured. 035-discovery.md has later runs, with zones.

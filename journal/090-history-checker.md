@@ -23,7 +23,7 @@ Five million generated operations (10,000 histories of 500, about six concurrent
 On 2,000 small histories with one operation moved in time, the checker agrees with an exhaustive search.
 
 Limits: histories never have thousands of writers in one directory, which is left to `verify hot-directory`. Batches and
-conditional writes are not modelled.
+conditional writes were added later (091-fault-run-rate.md).
 
 ## Do the checks notice a broken server?
 
@@ -38,7 +38,7 @@ Each row is a patched server class and runs of at most a minute on an overloaded
 The request log does not say who sent a LIST, and `explain`, which observes a prune, sends the same LIST as the pruner. The first
 version of the check was therefore always satisfied by its own probe. It now requires a second LIST, and half of the probes stay silent
 for 12 s. That is not enough when pruning takes longer. The log does prove that the DELETE came a lag bound before the prune. A log that
-names the sender would close the gap.
+names the sender would close the gap; 091-fault-run-rate.md closes it another way.
 
 ## What the runs found
 

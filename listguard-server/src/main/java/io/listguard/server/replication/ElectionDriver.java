@@ -21,9 +21,9 @@ final class ElectionDriver {
   private static final int BALANCE_DELAY_FACTOR = 4;
 
   /** The groups move over this many more timeouts, so a restarted JVM warms up on one at a time. */
-private static final int BALANCE_SPREAD_FACTOR = 8;
+  private static final int BALANCE_SPREAD_FACTOR = 8;
 
-private static final int MAX_BACKOFF_SHIFT = 4;
+  private static final int MAX_BACKOFF_SHIFT = 4;
 
   /** In election timeouts. SOFAJRaft waits 0.6 of one before it repeats a failed call. */
   private static final int STALL_CHECK_FACTOR = 4;
@@ -37,7 +37,7 @@ private static final int MAX_BACKOFF_SHIFT = 4;
   private final Peers peers;
   private final int nodeId;
   private final long timeoutNanos;
- private final long balanceOffsetNanos;
+  private final long balanceOffsetNanos;
 
   // Guarded by this.
   private long observedTerm;
@@ -56,9 +56,10 @@ private static final int MAX_BACKOFF_SHIFT = 4;
     this.peers = host.peers();
     this.nodeId = host.config().nodeId();
     this.timeoutNanos = host.electionTimeout().toNanos();
-// Group 0, which every call needs, moves last.
-int groupCount = host.config().groupCount();
-this.balanceOffsetNanos = BALANCE_SPREAD_FACTOR * timeoutNanos * (groupCount - 1 - replica.getGroupId()) / groupCount;
+    // Group 0, which every call needs, moves last.
+    int groupCount = host.config().groupCount();
+    this.balanceOffsetNanos =
+        BALANCE_SPREAD_FACTOR * timeoutNanos * (groupCount - 1 - replica.getGroupId()) / groupCount;
   }
 
   /** Returns the member with the latest log, preferring those early in {@code memberIds}. */
@@ -182,7 +183,8 @@ this.balanceOffsetNanos = BALANCE_SPREAD_FACTOR * timeoutNanos * (groupCount - 1
     long now = System.nanoTime();
     // The delay grows, so that a node that keeps failing does not keep getting its groups back.
     long delayNanos =
-        balanceOffsetNanos + ((BALANCE_DELAY_FACTOR * timeoutNanos) << Math.min(transferCount, MAX_BACKOFF_SHIFT));
+        balanceOffsetNanos
+            + ((BALANCE_DELAY_FACTOR * timeoutNanos) << Math.min(transferCount, MAX_BACKOFF_SHIFT));
     if (members.isMoving() || preferredIds.stream().noneMatch(peers::isReachable)) {
       lastBalanceNanos = now;
     } else if (now - lastBalanceNanos > delayNanos && transferLeadership(preferredIds)) {

@@ -1,9 +1,9 @@
 package io.listguard.server.transaction;
 
-import io.listguard.server.transaction.proto.TransactionId;
-import io.listguard.server.transaction.proto.Prepare;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.TransactionId;
 import org.junit.jupiter.api.Test;
 
 final class LockTableTest {
