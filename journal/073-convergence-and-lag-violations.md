@@ -32,3 +32,6 @@ This was found by reading. All claims of a batch now have one deadline.
 
 The remaining 100 files took 7.2 ms, against 2.25 ms for a directory that never had more. That compared 18 shards with one, and a page size
 of 100 took several rounds over them. The scenario now also lists the same files before the deletes. A directory is never unsplit.
+
+Delete markers do cost time below the compaction trigger of entry 033. After 40,000 deletes, or 2,200 per shard, that listing
+took 13.3 ms against 7.5 ms before them, in one run on a loaded machine. A cached listing does not pay this.
