@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardOutputStream;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
@@ -35,6 +36,7 @@ class LargeFileIT {
   private static final int BLOCK_COUNT = 6 << 10;
   private static final int BLOCKS_PER_PART = 16;
   private static final int BLOCKS_PER_SLICE = 256;
+  private static final int WARM_UP_SLICE_COUNT = 4;
   private static final int CONCURRENT_PART_COUNT = 4;
   private static final byte[] BLOCK = new byte[BLOCK_SIZE];
 
@@ -65,6 +67,12 @@ class LargeFileIT {
     new SplittableRandom(1).nextBytes(BLOCK);
     try (ListGuardClient client = ListGuardClient.fromEnvironment();
         ObjectStore store = new S3ObjectStore(S3Config.fromEnvironment(System.getenv()))) {
+      // Otherwise the first transfer alone would pay for the compilation of the client and store.
+      ListGuardOutputStream warmUp = client.create("/new", CreateOptions.EXCLUSIVE);
+      for (int slice = 0; slice < WARM_UP_SLICE_COUNT; slice++) {
+        timeSlice(createWriter(warmUp), 0);
+      }
+      warmUp.abort();
       compareRates(
           "write",
           createWriter(client.create("/new", CreateOptions.EXCLUSIVE)),
@@ -79,6 +87,11 @@ class LargeFileIT {
           .pollInterval(Duration.ofSeconds(2))
           .until(() -> client.sendOverlay(request, timeout).getBacklog().getConverged());
 
+      for (int slice = 0; slice < WARM_UP_SLICE_COUNT; slice++) {
+        try (InputStream input = client.open("/large")) {
+          timeSlice(createChecker(input), 0);
+        }
+      }
       long length = (long) BLOCK_SIZE * BLOCK_COUNT;
       try (InputStream guarded = client.open("/large");
           InputStream direct = store.openObject("large", null, 0, length).join()) {
@@ -87,14 +100,18 @@ class LargeFileIT {
     }
   }
 
-  /** The transfers alternate, so that a change in the machine's load affects both. */
+  /**
+   * The transfers take turns going first, so that the machine's load and page cache affect both.
+   */
   private static void compareRates(String name, Transfer guarded, Transfer direct)
       throws IOException {
     long guardedNanos = 0;
     long directNanos = 0;
-    for (int index = 0; index < BLOCK_COUNT; index += BLOCKS_PER_SLICE) {
+    for (int index = 0; index < BLOCK_COUNT; index += 2 * BLOCKS_PER_SLICE) {
       guardedNanos += timeSlice(guarded, index);
       directNanos += timeSlice(direct, index);
+      directNanos += timeSlice(direct, index + BLOCKS_PER_SLICE);
+      guardedNanos += timeSlice(guarded, index + BLOCKS_PER_SLICE);
     }
     System.out.println(name + "_mib_per_second " + Math.round(BLOCK_COUNT * 1e9 / guardedNanos));
     System.out.println(
