@@ -20,13 +20,16 @@ A Hadoop committer alone cannot make an overwrite atomic, because Spark deletes 
 
 100 tasks wrote 100,000 empty files in 10 partitions through the committers' own API, without Spark, at 90 s lag. Each row
 is one run on 8 cores shared with other work at a load average of 75 to 120, so the times are far above those of an idle
-machine. `examples/spark/ManyFiles.java` is the same comparison through Spark; it has not been run to its end.
+machine. docs/performance.md has the later comparison through Spark.
 
 | commit | all task commits, 8 at a time | job commit |
 | --- | --- | --- |
 | atomic, new output | 15 s | 0.27 s |
 | atomic, append to existing partitions | 20 s | 21 s |
 | stock v1, new output | 1.2 s | stopped after 124 s, with 6,474 files published |
+
+A later profile of the append's batch found 14 CPU seconds over three nodes and no dominant cost: applying rows took 22%,
+preparing 11%, resolving 8% and the audit log 4%. It was left unchanged.
 
 On plain S3A 3.3.4 over the same store, `PartitionedTable.java` failed in its first write (one run): task commits raised
 `RemoteFileChangedException` on a 404 for a file that the rename was copying.
