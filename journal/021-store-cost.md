@@ -20,3 +20,17 @@ have threads of their own.
 
 **Left.** Signing and XML were expected to matter, but verifying signatures is 4% of the store and parsing XML 2% of an index node.
 Listings that step over RocksDB's delete markers are 9% of the store.
+
+## Stalls with five million files
+
+At 90 s of lag, opens had a p99 of 12 s, some listings had no answer for 30 s, and copies fell to 2,870 a second. That build
+still queued listings behind batch deletes. Its three network threads almost never slept, and were running or runnable 84% of
+the time. RocksDB writes were 32% of the profile and listings 8%. The job needs 30,000 writes a second: 10,000 each for
+objects, deletes and the removal of settled versions.
+
+Writes are now unordered, so writers share only the log append. In `WriteContention.java`, three alternating runs on a loaded
+machine went from 46,000–77,000 writes a second to 93,000–173,000, and a paced writer's mean from 105–154 µs to 65–126 µs.
+The removal of a settled version skips the log, and there are six network threads.
+
+The stall itself was not reproduced, and the run's RocksDB log was not kept, so a write stall is not ruled out. There were two
+memtables and one compaction thread, which used half a core. There are now eight memtables, six background jobs and higher level-0 limits.

@@ -23,6 +23,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteOptions;
 
 /** Histories in RocksDB and chunks in files. Writes survive a process crash but are not synced. */
 final class DiskStorage implements ShardStorage {
@@ -32,6 +33,8 @@ final class DiskStorage implements ShardStorage {
 
   private final RocksDB database;
   private final Path chunkDirectory;
+  private final WriteOptions loggedWrite;
+  private final WriteOptions unloggedWrite;
 
   DiskStorage(Path directory) throws IOException {
     chunkDirectory = Files.createDirectories(directory.resolve("chunks"));
@@ -40,8 +43,15 @@ final class DiskStorage implements ShardStorage {
     Options options =
         new Options()
             .setCreateIfMissing(true)
-            // Waking the other writers of a group costs more than inserting their single keys.
-            .setAllowConcurrentMemtableWrite(false)
+            // Writers then wait for each other only to append to the log. Shard orders each key's
+            // writes.
+            .setUnorderedWrite(true)
+            // A write stall would block the network threads, and so all reads.
+            .setMaxWriteBufferNumber(8)
+            .setMaxBackgroundJobs(6)
+            .setLevel0SlowdownWritesTrigger(100)
+            .setLevel0StopWritesTrigger(200)
+            .setBytesPerSync(1 << 20)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -49,6 +59,8 @@ final class DiskStorage implements ShardStorage {
                 new BlockBasedTableConfig()
                     .setFilterPolicy(new BloomFilter())
                     .setBlockCache(new LRUCache(256 << 20)));
+    loggedWrite = new WriteOptions();
+    unloggedWrite = new WriteOptions().setDisableWAL(true);
     database = access(() -> RocksDB.open(options, directory.resolve("keys").toString()));
   }
 
@@ -70,13 +82,14 @@ final class DiskStorage implements ShardStorage {
   }
 
   @Override
-  public void putHistory(ByteString key, KeyHistory history) {
+  public void putHistory(ByteString key, KeyHistory history, boolean durable) {
+    WriteOptions options = durable ? loggedWrite : unloggedWrite;
     access(
         () -> {
           if (history.getVersionsCount() == 0) {
-            database.delete(key.toByteArray());
+            database.delete(options, key.toByteArray());
           } else {
-            database.put(key.toByteArray(), history.toByteArray());
+            database.put(options, key.toByteArray(), history.toByteArray());
           }
           return history;
         });

@@ -133,7 +133,8 @@ final class Shard {
                 .setVersions(
                     history.getVersionsCount() - 1,
                     newest.toBuilder().setCachedAbsenceMillis(expiry))
-                .build());
+                .build(),
+            /* durable= */ true);
       }
       return;
     }
@@ -176,7 +177,8 @@ final class Shard {
         key,
         (write.getKeepChunks() ? KeyHistory.newBuilder() : history.toBuilder())
             .addVersions(version)
-            .build());
+            .build(),
+        /* durable= */ true);
     long settleMillis = Math.max(version.getListSettleMillis(), version.getReadSettleMillis());
     if (settleMillis > now && (history.getVersionsCount() > 0 || !write.hasObject())) {
       scheduleCleanup(key, settleMillis);
@@ -199,7 +201,11 @@ final class Shard {
     synchronized (this) {
       keys = unsettledKeysBySecond.removeAll(second);
     }
-    keys.forEach(key -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
+    keys.forEach(
+        key ->
+            runLocked(
+                key,
+                () -> storeWithoutSettled(key, storage.getHistory(key), /* durable= */ false)));
   }
 
   private void drawLags(KeyVersion.Builder version, ByteString key, boolean newKey) {
@@ -219,7 +225,7 @@ final class Shard {
   }
 
   /** Stores {@code history} without the versions that no request can see any more. */
-  private void storeWithoutSettled(ByteString key, KeyHistory history) {
+  private void storeWithoutSettled(ByteString key, KeyHistory history, boolean durable) {
     long now = scheduler.currentTimeMillis();
     List<KeyVersion> versions = history.getVersionsList();
     int firstKept = 0;
@@ -233,7 +239,8 @@ final class Shard {
         key,
         KeyHistory.newBuilder()
             .addAllVersions(versions.subList(firstKept, versions.size()))
-            .build());
+            .build(),
+        durable);
     versions
         .subList(0, firstKept)
         .forEach(version -> router.deleteChunks(version.getObject().getChunksList()));

@@ -21,8 +21,11 @@ interface ShardStorage {
   /** Returns a history without versions for an unknown key. */
   KeyHistory getHistory(ByteString key);
 
-  /** Removes the key if {@code history} has no versions. */
-  void putHistory(ByteString key, KeyHistory history);
+  /**
+   * Removes the key if {@code history} has no versions. A crash may undo a write that is not {@code
+   * durable}.
+   */
+  void putHistory(ByteString key, KeyHistory history, boolean durable);
 
   Cursor openCursor(ByteString endKey);
 

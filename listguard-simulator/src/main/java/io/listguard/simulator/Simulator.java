@@ -49,7 +49,7 @@ public final class Simulator {
   Simulator(Settings settings) throws IOException {
     this.settings = settings;
     int threadCount = settings.get(SimulatorSettings.THREAD_COUNT);
-    scheduler = new SystemScheduler("simulator", threadCount);
+    scheduler = new SystemScheduler("simulator", (threadCount + 1) / 2);
     shardExecutor = new SystemScheduler("shard", threadCount);
     eventLoops = new EventLoops("network", threadCount);
     shardIndex = settings.get(SimulatorSettings.SHARD_INDEX);

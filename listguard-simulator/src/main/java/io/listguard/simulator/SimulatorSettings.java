@@ -25,10 +25,10 @@ public final class SimulatorSettings {
   public static final Setting<Integer> THREAD_COUNT =
       Setting.ofInt(
           "simulator.threads",
-          3,
+          6,
           1,
           256,
-          "The number of network threads, of listing threads and of batch delete threads.");
+          "The number of network threads and of listing threads. Half as many run batch deletes.");
   public static final Setting<Path> DATA_DIRECTORY =
       Setting.ofPath("simulator.data-directory", "data", "Holds the objects and `requests.log`.");
   public static final Setting<Boolean> LOG_REQUESTS =
