@@ -28,6 +28,7 @@ The log must then have one LIST, where it used to need two of which one was the 
 We expected that to expose a pruner without its LIST. It did not, in nine prunes. The request log showed why: the claim on the DELETE ends
 with its own LIST a lag bound later, which is the verification that G3 asks for. The pruner's LIST matters only for an object that ListGuard
 never claimed, and the fault run writes none under a tombstone. The simulation does, and finds that removal (102-rule-removal.md).
+On real processes, `tombstoneStaysWhileStoreListsForeignObjectUnderIt` now does too: without the LIST, the deleted name reappears.
 
 ## Review of the search reductions
 

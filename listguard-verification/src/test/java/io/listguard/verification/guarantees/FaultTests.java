@@ -128,6 +128,25 @@ abstract class FaultTests extends ClusterTestBase {
     assertThat(List.of(getIndexState("d"), getIndexState("f"))).containsOnly(IndexState.UNINDEXED);
   }
 
+  /** ListGuard has no claim on the foreign object, so only the pruner's own LIST can find it. */
+  @Test
+  void tombstoneStaysWhileStoreListsForeignObjectUnderIt() throws Exception {
+    putExistingObjects("f", "kept");
+    deletePath("f");
+    putExistingObjects("f/foreign");
+    await()
+        .until(
+            () -> {
+              assertThat(listTree()).containsExactly("kept");
+              return inspector.getBacklog("/").getProblemsList().stream()
+                  .anyMatch(problem -> problem.contains(toPath("f/").substring(1)));
+            });
+    assertThat(getIndexState("f")).isEqualTo(IndexState.TOMBSTONE);
+
+    inspector.getStore().deleteObject(toPath("f/foreign").substring(1), null).join();
+    await().until(() -> getIndexState("f") == IndexState.UNINDEXED);
+  }
+
   @Test
   @DisplayName("7: HADOOP-16746, 8: HADOOP-16697")
   void authoritativeDirectoriesAreListedDuringStoreOutage() throws Exception {

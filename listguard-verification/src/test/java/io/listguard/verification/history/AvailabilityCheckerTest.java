@@ -36,13 +36,18 @@ class AvailabilityCheckerTest {
   }
 
   @Test
-void rejectsRefusalAndUnknownOutcomeWhereAnswersAreRequired() {
- var answered = new Operation(0, 0, 1, CALL, new Result.Rejected(ErrorCode.ALREADY_EXISTS));
- assertThat(AvailabilityChecker.checkAnswers(List.of(answered))).isEmpty();
- for (Result failure : List.of(new Result.Refused(ErrorCode.UNAVAILABLE), new Result.Unknown())) {
- assertThat(AvailabilityChecker.checkAnswers(List.of(answered.withResult(failure)))).isPresent(); } }
+  void rejectsRefusalAndUnknownOutcomeWhereAnswersAreRequired() {
+    var answered = new Operation(0, 0, 1, CALL, new Result.Rejected(ErrorCode.ALREADY_EXISTS));
+    assertThat(AvailabilityChecker.checkAnswers(List.of(answered))).isEmpty();
+    for (Result failure :
+        List.of(new Result.Refused(ErrorCode.UNAVAILABLE), new Result.Unknown())) {
+      assertThat(AvailabilityChecker.checkAnswers(List.of(answered.withResult(failure))))
+          .isPresent();
+    }
+  }
 
-@Test void rejectsCallUntilItReturns() {
+  @Test
+  void rejectsCallUntilItReturns() {
     var history = new History(() -> 0);
     Duration timeout = Duration.ofSeconds(1);
     Consumer<Result> recordResult = history.startCall(0, CALL);
