@@ -133,8 +133,13 @@ public final class IndexServices implements AutoCloseable {
 
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(
       Principal principal, RpcMessage<Request> message) {
-    Request request = message.message();
-    reconciler.checkBucketOwnership();
+    return reconciler
+        .checkBucketOwnership()
+        .thenCompose(unused -> callService(principal, message.message()));
+  }
+
+  private CompletableFuture<RpcMessage<Response>> callService(
+      Principal principal, Request request) {
     return switch (request.getBodyCase()) {
       case LOOKUP ->
           toReply(

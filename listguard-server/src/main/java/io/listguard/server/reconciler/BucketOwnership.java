@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Takeover;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.nio.ByteBuffer;
@@ -43,6 +45,7 @@ final class BucketOwnership {
   private final String objectKey;
   private final RowAddress confirmation;
   private volatile boolean confirmed;
+  private volatile boolean checkedSinceStart;
   private volatile Optional<Failure> conflict = Optional.empty();
   private volatile long listedNanos;
 
@@ -62,6 +65,34 @@ final class BucketOwnership {
   /** Returns why this cluster must neither serve the namespace nor change the bucket. */
   Optional<Failure> getConflict() {
     return conflict;
+  }
+
+  /**
+   * Fails with the conflict, if there is one. A node that has just started does not know it yet, so
+   * it reads the index and, unless the ownership is confirmed there, lists the store.
+   */
+  CompletableFuture<Void> requireNoConflict() {
+    Optional<Failure> known = conflict;
+    if (known.isPresent()) {
+      return CompletableFuture.failedFuture(new RequestException(known.get()));
+    }
+    if (confirmed || checkedSinceStart) {
+      return completedFuture(null);
+    }
+    return readRows()
+        .thenCompose(
+            rows -> rows.containsKey(confirmation) ? completedFuture(null) : checkAcquirable())
+        .thenRun(() -> checkedSinceStart = true);
+  }
+
+  private CompletableFuture<Void> checkAcquirable() {
+    return Futures.recover(
+            listOwnerKeys(),
+            ObjectStoreException.class,
+            failure -> {
+              throw StoreView.toRequestException(failure);
+            })
+        .thenCompose(keys -> readRows().thenAccept(rows -> requireAcquirable(keys, rows.keySet())));
   }
 
   private Duration getCheckInterval() {
@@ -101,14 +132,19 @@ final class BucketOwnership {
             });
   }
 
-  private CompletableFuture<Long> acquireOwnership(List<String> ownerKeys, Set<RowAddress> rows) {
+  private void requireAcquirable(List<String> ownerKeys, Set<RowAddress> rows) {
     if (rows.contains(RESTORE)) {
       throw recordConflict(
           ErrorCode.UNAVAILABLE, "A restore has not finished. If it was interrupted, run it again");
     }
     requireIndexNotLost(ownerKeys, rows);
     requireNoOtherOwner(ownerKeys);
+  }
+
+  private CompletableFuture<Long> acquireOwnership(List<String> ownerKeys, Set<RowAddress> rows) {
+    requireAcquirable(ownerKeys, rows);
     conflict = Optional.empty();
+    checkedSinceStart = true;
     return (rows.contains(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
         .thenCompose(unused -> putObject())
         .thenCompose(

@@ -196,14 +196,9 @@ public final class Reconciler implements AutoCloseable {
     return new BackupSupport(context, ownership);
   }
 
-  /** Throws if another cluster is known to guard the bucket, or a restore is unfinished. */
-  public void checkBucketOwnership() {
-    ownership
-        .getConflict()
-        .ifPresent(
-            failure -> {
-              throw new RequestException(failure);
-            });
+  /** Fails if another cluster is known to guard the bucket, or a restore is unfinished. */
+  public CompletableFuture<Void> checkBucketOwnership() {
+    return ownership.requireNoConflict();
   }
 
   /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */
@@ -241,12 +236,11 @@ public final class Reconciler implements AutoCloseable {
       OverlayRequest request, String principal) {
     var response = OverlayResponse.newBuilder();
     return switch (request.getBodyCase()) {
-      case UPLOAD_LEASE -> {
-        checkBucketOwnership();
-        yield leases
-            .grantLease(request.getUploadLease().getLeaseId(), principal)
-            .thenApply(response::setUploadLease);
-      }
+      case UPLOAD_LEASE ->
+          checkBucketOwnership()
+              .thenCompose(
+                  unused -> leases.grantLease(request.getUploadLease().getLeaseId(), principal))
+              .thenApply(response::setUploadLease);
       case GET_BACKLOG -> readBacklog(request.getGetBacklog()).thenApply(response::setBacklog);
       case EXPLAIN ->
           new Explainer(context)
@@ -264,8 +258,8 @@ public final class Reconciler implements AutoCloseable {
   }
 
   private CompletableFuture<Backlog> readBacklog(String path) {
-    checkBucketOwnership();
-    return BacklogCount.readBacklog(context, NamespacePath.parse(path));
+    return checkBucketOwnership()
+        .thenCompose(unused -> BacklogCount.readBacklog(context, NamespacePath.parse(path)));
   }
 
   @Override

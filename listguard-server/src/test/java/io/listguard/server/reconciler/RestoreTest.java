@@ -10,6 +10,8 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.backup.BackupConnection;
 import io.listguard.server.backup.BackupService;
@@ -235,7 +237,10 @@ class RestoreTest extends RandomWorkloadTestBase {
             "d/output/_SUCCESS",
             ""));
     for (int nodeId : SimulatedCluster.NODE_IDS) {
-      assertThatThrownBy(oldCluster.getNode(nodeId).services().reconciler()::checkBucketOwnership)
+      assertThatThrownBy(
+              () ->
+                  fixture.world.await(
+                      oldCluster.getNode(nodeId).services().reconciler().checkBucketOwnership()))
           .hasMessageContaining("Another ListGuard cluster");
     }
   }
@@ -274,8 +279,15 @@ class RestoreTest extends RandomWorkloadTestBase {
       remainingRequestCount = limit;
       assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
       assertThatThrownBy(
-              fixture.cluster.getRandomNode().services().reconciler()::checkBucketOwnership)
-          .isInstanceOf(RequestException.class);
+              () ->
+                  fixture.world.await(
+                      fixture
+                          .cluster
+                          .getRandomNode()
+                          .services()
+                          .reconciler()
+                          .checkBucketOwnership()))
+          .hasCauseInstanceOf(RequestException.class);
     }
     remainingRequestCount = Integer.MAX_VALUE;
     assertThatThrownBy(() -> restoreBackup(otherFile)).hasMessageContaining("another backup");
@@ -285,6 +297,42 @@ class RestoreTest extends RandomWorkloadTestBase {
         .containsExactlyInAnyOrder("HIDDEN foreign", "ORPHANED d/removed");
     assertThat(readNamespace()).containsOnlyKeys("d/", "d/kept", "d/replaced");
     checkConvergence(stored);
+  }
+
+  @Test
+  void aNodeThatRestartsDuringARestoreServesNothing() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    remainingRequestCount = 2;
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
+
+    assertRefusedAfterRestart("A restore has not finished");
+  }
+
+  @Test
+  void aRestartedNodeOfAnEmptyIndexServesNothing() {
+    createFiles();
+    replaceCluster();
+
+    assertRefusedAfterRestart("Another ListGuard cluster");
+  }
+
+  /** The restarted node gets a request before its own first ownership check has ended. */
+  private void assertRefusedAfterRestart(String expectedMessage) {
+    SimulatedCluster.NODE_IDS.forEach(fixture.cluster::restartNode);
+    fixture.bucket.delayNextListing(BucketOwnership.PREFIX, Duration.ofSeconds(30));
+    var request =
+        OverlayRequest.newBuilder().setUploadLease(UploadLeaseRequest.getDefaultInstance()).build();
+    fixture.world.runFor(Duration.ofSeconds(5));
+    for (int nodeId : SimulatedCluster.NODE_IDS) {
+      Reconciler reconciler = fixture.cluster.getNode(nodeId).services().reconciler();
+      assertThatThrownBy(
+              () ->
+                  fixture.world.await(
+                      reconciler.handleRequest(request, ReconcilerFixture.PRINCIPAL)))
+          .hasMessageContaining(expectedMessage);
+    }
   }
 
   @Test
