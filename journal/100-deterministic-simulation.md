@@ -12,7 +12,8 @@ thread, and reuses the simulated cluster of the server's tests and the history c
 | Up to 120 calls, fewer lost messages, and mutations of keys that were just listed | Those removals fail in 5 and 12 seeds. 10,064 of 48,991 calls in 100 seeds are acknowledged mutations. |
 
 A seed covers about 200 simulated seconds. 100 seeds took 116 CPU seconds, JIT compilation included, and the profile is flat.
-`SimulationTest` took 41 s with two processors.
+`SimulationTest` took 41 s with two processors. With the races of [102](102-rule-removal.md) in every second seed,
+4,000 seeds took 486 CPU seconds, and the 300 of `SimulationTest` took 54 s.
 
 Wrong guesses:
 

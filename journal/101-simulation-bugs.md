@@ -35,7 +35,7 @@ The first regression test passed without the fix: a first attempt never logs a r
 Four of the first 30,000 or so seeds (10472, 26329, 26840 and 30356) did not converge. After a split a file can have two tasks, and each moved
 it out of a cycle to a staging key of its own. Both claims settled together and switched the entry in one transaction, where the second
 write replaced the first. The first copy stayed owned, by no entry. A resolution now switches each name once. Its regression test is
-one of those seeds, so it holds only until the random draws change.
+the race `TWO_COPIES_OF_ONE_FILE`.
 
 ## 6. The checker could not decide seed 36916
 
