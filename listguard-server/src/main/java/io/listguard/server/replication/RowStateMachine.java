@@ -15,6 +15,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.jraft.PeerIds;
 import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.RowStore;
@@ -40,20 +42,38 @@ final class RowStateMachine extends StateMachineAdapter {
           .maximumSize(RETAINED_CHECKSUM_COUNT)
           .build(index -> new CompletableFuture<>());
   private volatile LogId lastSnapshotId = new LogId();
+  private volatile long lastSkippedIndex;
 
   RowStateMachine(Replica replica, RowStore rows, HostContext host) {
     this.replica = replica;
     this.rows = rows;
     this.host = host;
+    this.lastSkippedIndex = rows.getAppliedIndex();
   }
 
   LogId getLastSnapshotId() {
     return lastSnapshotId;
   }
 
-  /** Never completes if a snapshot replaced the checksum entry at {@code index}. */
+  /** Fails with {@code UNAVAILABLE} if a snapshot replaced the checksum entry at {@code index}. */
   CompletableFuture<Long> getChecksum(long index) {
-    return checksumsByIndex.get(index).copy();
+    CompletableFuture<Long> checksum = checksumsByIndex.get(index);
+    failSkippedChecksums();
+    return checksum.copy();
+  }
+
+  private void failSkippedChecksums() {
+    checksumsByIndex
+        .asMap()
+        .forEach(
+            (index, checksum) -> {
+              if (index <= lastSkippedIndex) {
+                checksum.completeExceptionally(
+                    new RequestException(
+                        ErrorCode.UNAVAILABLE,
+                        "A snapshot replaced the checksum entry at index " + index));
+              }
+            });
   }
 
   @Override
@@ -115,6 +135,8 @@ final class RowStateMachine extends StateMachineAdapter {
       if (rows.getAppliedIndex() < lastSnapshotId.getIndex()) {
         rows.restoreCheckpoint(checkpoint);
       }
+      lastSkippedIndex = Math.max(rows.getAppliedIndex(), lastSnapshotId.getIndex());
+      failSkippedChecksums();
       return true;
     } catch (IOException | RuntimeException e) {
       host.failure().complete(e);

@@ -158,21 +158,46 @@ final class ReplicationIT {
   @Test
   void followerCatchesUpIfTheLogIsTruncatedDuringItsProbe() throws IOException {
     try (var cluster = new ReplicaCluster(directory, 3, 1)) {
-      cluster.awaitReply("put 0 key old");
-      cluster.assertReplicasEqual(0);
-      cluster.killNodes(2);
-      cluster.runRequest(cluster.awaitReply("put 0 key new").nodeId(), "step-down 0");
-      cluster.awaitReply("put 0 key newest");
-
-      // The follower rejects the new term's probe and heartbeat, but the replies are delayed.
-      cluster.launchNode(2);
-      cluster.runRequest(2, "hold-rejections");
-      cluster.runRequest(2, "start");
-      cluster.runRequest(2, "await-rejections");
+      restartFollowerWithoutCatchUp(cluster);
       overflowLog(cluster);
       cluster.runRequest(2, "release-rejections");
       cluster.assertReplicasEqual(0);
     }
+  }
+
+  @Test
+  void comparisonIsRefusedIfASnapshotReplacesItsEntry() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, 1)) {
+      restartFollowerWithoutCatchUp(cluster);
+      int leaderId = cluster.awaitReply("put 0 key last").nodeId();
+      cluster.writeRequest(1 - leaderId, "compare 0");
+      // The second pass truncates the log past the checksum entry.
+      for (int pass = 0; pass < 2; pass++) {
+        Path segment = Iterables.getLast(cluster.listLogSegments(leaderId));
+        AWAIT.until(
+            () -> {
+              cluster.sendRequest(leaderId, "fill 0 large 200000");
+              return !Files.exists(segment);
+            });
+      }
+      cluster.runRequest(2, "release-rejections");
+      assertThat(cluster.readReply(1 - leaderId)).contains("A snapshot replaced");
+      cluster.assertReplicasEqual(0);
+    }
+  }
+
+  private static void restartFollowerWithoutCatchUp(ReplicaCluster cluster) throws IOException {
+    cluster.awaitReply("put 0 key old");
+    cluster.assertReplicasEqual(0);
+    cluster.killNodes(2);
+    cluster.runRequest(cluster.awaitReply("put 0 key new").nodeId(), "step-down 0");
+    cluster.awaitReply("put 0 key newest");
+
+    // The follower rejects the new term's probe and heartbeat, but the replies are delayed.
+    cluster.launchNode(2);
+    cluster.runRequest(2, "hold-rejections");
+    cluster.runRequest(2, "start");
+    cluster.runRequest(2, "await-rejections");
   }
 
   @Test

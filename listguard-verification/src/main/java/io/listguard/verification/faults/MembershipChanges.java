@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
  */
 record MembershipChanges(
     LocalCluster cluster, ClusterInspector inspector, Findings findings, Duration interval) {
-  static final int NODE_COUNT = 6;
+  static final int INDEX_PROCESS_COUNT = 6;
   private static final int FOUNDER_COUNT = 3;
   private static final int ZONE_COUNT = 3;
 

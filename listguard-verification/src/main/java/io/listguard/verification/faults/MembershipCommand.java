@@ -25,7 +25,7 @@ public final class MembershipCommand extends CheckedRunCommand {
   void runChecks(Path outputDirectory, Findings findings) throws IOException {
     findings.requireAnswers();
     try (LocalCluster cluster =
-        createCluster(outputDirectory, MembershipChanges.NODE_COUNT, SETTINGS)) {
+        createCluster(outputDirectory, MembershipChanges.INDEX_PROCESS_COUNT, SETTINGS)) {
       findings.logEvent("starting a cluster in " + outputDirectory);
       try (var run = new FaultRun(MembershipChanges.startFounders(cluster), findings)) {
         var changes = new MembershipChanges(cluster, run.getInspector(), findings, interval);
