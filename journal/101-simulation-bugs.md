@@ -76,3 +76,24 @@ or show the object that it replaced. No number of reads can tell that from a dir
 - Removing the entry of a directly written object left a tombstone, which hid the object for good if it showed again. It now leaves none.
 
 The three tests are in `ReconcilerTest`.
+
+## 9. The model had no operation for an import's adoption
+
+20 of 80,677 seeds, all of the race `LATE_HOLD_SCAN`, listed an unexpected `X/a.b`. It looked like a deleted file, and was not.
+The race deletes `X` with its file `X/a`, and another producer then writes `X/a.b` to the bucket. The random rounds that follow
+created a new `X` and requested an import, which adds new objects by design. The history had no operation for that.
+
+| option | result |
+| --- | --- |
+| No imports after this race, or delete the object first | Rejected, because it changes the workload. It would have hidden bug 10. |
+| A put with an unknown outcome at each import request | Rejected, because it leaves open whether the object must stay intact. |
+| **`AdoptionMonitor` records an exclusive put when the object's entry commits, if an import was requested over a lag bound earlier** | The race's 2,017 seeds up to 80,659 have 20 adoptions and no linearizability violation. |
+
+An earlier appearance, or one with another path, other bytes or no parent, still fails. The other races' foreign objects may never appear.
+The final cleanup now waits for running imports: in seed 7939 it deleted the object directly, 2 s before an import adopted it from a lagging LIST.
+
+## 10. A repeated import left a directory's marker
+
+With that model, seed 7939 did not converge. An import added a file to an empty authoritative directory, and no task checked the
+directory's marker again. No answer was wrong. Each page of a repeated import that adopts something now queues the marker task.
+`RegressionTest` has one test for 9 and 10.

@@ -12,6 +12,7 @@ import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +191,15 @@ final class ImportScan {
                 adopted.forEach(
                     entry ->
                         context.recorder().holdBackingPrefix(transaction, entry.getDirectory()));
+                if (!adopted.isEmpty()) {
+                  // The directory may have been empty, in which case its marker is now obsolete.
+                  context
+                      .recorder()
+                      .addSlotTask(
+                          transaction,
+                          new SlotKey(task.getDirectoryId(), Schema.MARKER_NAME),
+                          Duration.ZERO);
+                }
               }
               return transaction.commit();
             })

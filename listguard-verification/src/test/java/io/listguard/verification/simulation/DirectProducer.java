@@ -1,5 +1,6 @@
 package io.listguard.verification.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.testing.TestBucket;
@@ -80,8 +81,16 @@ final class DirectProducer {
     }
   }
 
-  void writeForeignObject(String key) {
-    foreignEtags.put(key, writeNewContent(key).computeEtag());
+  @CanIgnoreReturnValue
+  Content writeForeignObject(String key) {
+    Content content = writeNewContent(key);
+    foreignEtags.put(key, content.computeEtag());
+    return content;
+  }
+
+  /** The object at {@code key} is now a file, and is checked like any other file. */
+  void markAdopted(String key) {
+    foreignEtags.remove(key);
   }
 
   boolean wasDeletedDirectly(String key) {

@@ -9,9 +9,11 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.verification.history.History;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,29 @@ class RegressionTest {
     world.await(deletion);
 
     assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("old/", "old/new");
+  }
+
+  @Test
+  void onlyAnImportAddsAnObjectWrittenUnderADeletedDirectory() {
+    var inspector = new Inspector(world, client, new History(world::nanoTime));
+    bucket.putObject("old/deleted", "content");
+    world.runFor(LAG);
+    world.await(client.deleteAsync("/old", DeleteMode.RECURSIVE));
+    world.runFor(Duration.ofSeconds(10));
+    bucket.putObject("old/foreign", "content");
+    world.runFor(Duration.ofMinutes(1));
+    world.await(client.createDirectoriesAsync("/old"));
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("old/");
+
+    inspector.startImport();
+    inspector.awaitConvergence();
+
+    assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("old/", "old/foreign");
+    // The marker of the formerly empty directory is deleted.
+    assertThat(bucket.getControl().listTruth("old/"))
+        .extracting(ObjectSummary::key)
+        .containsExactly("old/foreign");
   }
 
   private List<String> listKeys(ListOptions options) {

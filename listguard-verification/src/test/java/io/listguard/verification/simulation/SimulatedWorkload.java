@@ -41,6 +41,7 @@ final class SimulatedWorkload {
   private final Deployment deployment;
   private final Parameters parameters;
   private final History history;
+  private final AdoptionMonitor adoptions;
   private final RandomCalls calls;
   private final RandomGenerator random;
   private final List<Worker> workers = new ArrayList<>();
@@ -52,10 +53,15 @@ final class SimulatedWorkload {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   SimulatedWorkload(
-      Deployment deployment, Parameters parameters, History history, RandomCalls calls) {
+      Deployment deployment,
+      Parameters parameters,
+      History history,
+      AdoptionMonitor adoptions,
+      RandomCalls calls) {
     this.deployment = deployment;
     this.parameters = parameters;
     this.history = history;
+    this.adoptions = adoptions;
     this.calls = calls;
     random = deployment.world.getRandom();
     history
@@ -197,6 +203,7 @@ final class SimulatedWorkload {
     private CompletableFuture<Void> runRandomCall() {
       if (random.nextInt(100) < parameters.importPercent()) {
         String path = random.nextInt(3) == 0 ? "/" : calls.generatePath(random);
+        adoptions.recordImportRequest();
         return ignoreRefusal(
             api.sendOverlayAsync(
                 OverlayRequest.newBuilder().setStartImport(path).build(), Duration.ofSeconds(5)));

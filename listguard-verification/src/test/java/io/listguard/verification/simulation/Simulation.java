@@ -22,9 +22,11 @@ import io.listguard.verification.history.Result;
 import io.listguard.verification.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One run: load under faults, then recovery, then the checks of G1 to G8. The seed decides all. */
 final class Simulation {
@@ -52,6 +54,7 @@ final class Simulation {
   private final DirectProducer producer;
   private final Deployment deployment;
   private final PruningMonitor pruning;
+  private final AdoptionMonitor adoptions;
   private final SimulatedWorkload workload;
   private final SimulatedFaults faults;
   private final Inspector inspector;
@@ -86,7 +89,8 @@ final class Simulation {
     }
     pruning =
         new PruningMonitor(deployment, parameters.lag(), requests, producer::wasDeletedDirectly);
-    workload = new SimulatedWorkload(deployment, parameters, history, calls);
+    adoptions = new AdoptionMonitor(deployment, producer, parameters.lag());
+    workload = new SimulatedWorkload(deployment, parameters, history, adoptions, calls);
     faults = new SimulatedFaults(deployment, workload, parameters);
     inspector =
         new Inspector(
@@ -132,7 +136,7 @@ final class Simulation {
 
   private void runRace(Race race, long seed) {
     boolean reached =
-        new RaceDriver(deployment, inspector, producer, calls, parameters.lag())
+        new RaceDriver(deployment, inspector, producer, adoptions, calls, parameters.lag())
             .runRace(race, seed);
     counts.put(reached ? "races" : "races.missed." + race, 1L);
   }
@@ -169,6 +173,7 @@ final class Simulation {
     if (parameters.profile() == Parameters.Profile.LAG_PAST_BOUND) {
       return;
     }
+    inspector.awaitAdoptions(adoptions);
     producer.removeForeignObjects().ifPresent(violations::add);
     // An upload that its client gave up on may not be listed yet.
     world.runFor(parameters.longestRequest().plus(parameters.lag()));
@@ -196,7 +201,10 @@ final class Simulation {
 
   /** A wrong answer is listed first, because it usually causes the other violations. */
   private void checkHistory() {
-    List<Operation> operations = workload.getOperations();
+    List<Operation> operations =
+        Stream.concat(workload.getOperations().stream(), adoptions.getAdoptions().stream())
+            .sorted(Comparator.comparingLong(Operation::startNanos))
+            .toList();
     violations.addAll(workload.getViolations());
     if (parameters.profile() != Parameters.Profile.LAG_PAST_BOUND) {
       violations.addAll(0, pruning.getViolations());
@@ -220,11 +228,13 @@ final class Simulation {
     }
     counts.put("tasks", world.getScheduledTaskCount());
     counts.put("faults", (long) faults.getEvents().size());
+    counts.put("adoptions", (long) adoptions.getAdoptions().size());
     counts.put("prunes", (long) pruning.getPruneCount());
     counts.put("simulated_seconds", Duration.ofNanos(world.nanoTime()).toSeconds());
     List<Object> trace = new ArrayList<>(List.of(parameters));
     trace.addAll(faults.getEvents());
     trace.addAll(history.getOperations());
+    trace.addAll(adoptions.getAdoptions());
     trace.addAll(requests);
     return new Report(seed, violations, counts, trace);
   }

@@ -100,7 +100,7 @@ final class StoreRaces {
     if (renamed) {
       driver.runCalls(new Call.CreateDirectory(path), driver.generatePut(path + "/a.b"));
     } else {
-      driver.producer.writeForeignObject(key + "/a.b");
+      driver.adoptions.writeAdoptableObject(key + "/a.b");
     }
     driver.watchNamespace(3);
     scan.releaseMessages();
