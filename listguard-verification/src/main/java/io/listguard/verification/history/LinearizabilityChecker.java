@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /**
  * Searches for a total order of a history's operations that respects real time and in which {@link
@@ -86,7 +87,30 @@ public final class LinearizabilityChecker {
 
   /** Reports {@code INCONCLUSIVE} after visiting {@code stepLimit} states. */
   public static Optional<Violation> checkHistory(List<Operation> operations, long stepLimit) {
+    List<Operation> likely = omitRepeatedAttempts(operations);
+    if (likely.size() < operations.size()
+        && new LinearizabilityChecker(likely).searchOrder(stepLimit / 10).isEmpty()) {
+      return Optional.empty();
+    }
     return new LinearizabilityChecker(operations).searchOrder(stepLimit);
+  }
+
+  /**
+   * Omits each mutation with an unknown outcome that equals an applied one. It need never take
+   * effect, so an order of the result is also an order of {@code operations}.
+   */
+  private static List<Operation> omitRepeatedAttempts(List<Operation> operations) {
+    Set<Call> appliedCalls =
+        operations.stream()
+            .filter(operation -> operation.result() instanceof Result.Applied)
+            .map(Operation::call)
+            .collect(Collectors.toSet());
+    return operations.stream()
+        .filter(
+            operation ->
+                !(operation.result() instanceof Result.Unknown
+                    && appliedCalls.contains(operation.call())))
+        .toList();
   }
 
   private static boolean isRelevant(Operation operation) {
