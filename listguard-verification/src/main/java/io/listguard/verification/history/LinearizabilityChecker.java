@@ -87,9 +87,9 @@ public final class LinearizabilityChecker {
 
   /** Reports {@code INCONCLUSIVE} after visiting {@code stepLimit} states. */
   public static Optional<Violation> checkHistory(List<Operation> operations, long stepLimit) {
-    List<Operation> likely = omitRepeatedAttempts(operations);
-    if (likely.size() < operations.size()
-        && new LinearizabilityChecker(likely).searchOrder(stepLimit / 10).isEmpty()) {
+    List<Operation> reducedOperations = omitRepeatedAttempts(operations);
+    if (reducedOperations.size() < operations.size()
+        && new LinearizabilityChecker(reducedOperations).searchOrder(stepLimit / 10).isEmpty()) {
       return Optional.empty();
     }
     return new LinearizabilityChecker(operations).searchOrder(stepLimit);
