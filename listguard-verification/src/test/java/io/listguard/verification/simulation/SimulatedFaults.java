@@ -7,6 +7,7 @@ import io.listguard.server.testing.TestBucket;
 import io.listguard.verification.history.AvailabilityChecker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class SimulatedFaults {
     PAUSE_CLIENT,
     DELAY_MESSAGE_KINDS
   }
+
+  private static final Kind[] PROCESS_FAULTS =
+      EnumSet.complementOf(EnumSet.of(Kind.DELAY_MESSAGE_KINDS)).toArray(Kind[]::new);
 
   private final SimulatedScheduler world;
   private final SimulatedCluster<?> cluster;
@@ -64,10 +68,11 @@ final class SimulatedFaults {
     while (random.nextInt(100) < parameters.faultPercent()) {
       world.runFor(Parameters.drawDuration(random, 10, 50, 2000));
       injectFault(
-          random.nextInt(3) > 0
-              ? Parameters.drawOne(
-                  random, Kind.MOVE_LEADER, Kind.MOVE_LEADER, Kind.DELAY_MESSAGE_KINDS)
-              : Parameters.drawOne(random, Kind.values()));
+          random.nextBoolean() ? Kind.MOVE_LEADER : Parameters.drawOne(random, PROCESS_FAULTS));
+      // Drawn separately, so that message delays do not lower the rate of any other fault.
+      if (random.nextInt(3) == 0) {
+        injectFault(Kind.DELAY_MESSAGE_KINDS);
+      }
     }
     world.runFor(Duration.ofNanos(random.nextLong(parameters.maxRoundGap().toNanos())));
   }
