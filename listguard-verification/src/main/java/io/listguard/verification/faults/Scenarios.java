@@ -28,6 +28,7 @@ final class Scenarios {
   /** Bounds the concurrent mutations of a history, which the checker's cost is exponential in. */
   private static final int WRITER_COUNT = 5;
 
+  private static final int STRAGGLER_COUNT = 2 * WRITER_COUNT;
   private static final int MAX_PENDING_QUERIES = 64;
   private static final Duration MAX_QUERY_INTERVAL = Duration.ofMillis(40);
   private static final int CALLS_PER_WRITER = 100;
@@ -113,12 +114,13 @@ final class Scenarios {
 
   private void writeJob(Subtree subtree, String temporary, String output, int fileCount) {
     subtree.executeUntilAnswered(new Call.CreateDirectory(temporary));
+    var nextFileIndex = new AtomicInteger();
     IntFunction<Call> createFile =
-        index ->
-            new Call.Put(
-                formatFilePath(temporary, index),
-                new Content(getRandom().nextLong(), 1 + index),
-                false);
+        unused -> {
+          int fileIndex = nextFileIndex.getAndIncrement();
+          var content = new Content(getRandom().nextLong(), 1 + fileIndex);
+          return new Call.Put(formatFilePath(temporary, fileIndex), content, false);
+        };
     if (getRandom().nextDouble() < BATCH_COMMIT_SHARE) {
       subtree.executeUntilAnswered(new Call.CreateDirectory(output));
       executeCalls(subtree, fileCount, createFile);
@@ -126,22 +128,31 @@ final class Scenarios {
           index ->
               new Call.Rename(
                   formatFilePath(temporary, index), formatFilePath(output, index), false);
-      subtree.executeUntilAnswered(
-          new Call.AtomicBatch(IntStream.range(0, fileCount).mapToObj(renameFile).toList()));
+      var batch = new Call.AtomicBatch(IntStream.range(0, fileCount).mapToObj(renameFile).toList());
+      // A larger batch takes longer, so it needs more stragglers to overlap all of it.
+      commitAmongCreates(
+          subtree, createFile, WRITER_COUNT, batch, STRAGGLER_COUNT + fileCount / 10);
+      var renameStragglers = new Call.Rename(temporary, output + "/_late", false);
+      commitAmongCreates(subtree, createFile, WRITER_COUNT, renameStragglers, STRAGGLER_COUNT);
     } else {
-      // The other writers keep creating files during the commit, as straggling tasks do.
-      executeCalls(
-          subtree,
-          fileCount + 2 * WRITER_COUNT,
-          index ->
-              index == fileCount
-                  ? new Call.Rename(temporary, output, false)
-                  : createFile.apply(index));
+      var rename = new Call.Rename(temporary, output, false);
+      commitAmongCreates(subtree, createFile, fileCount, rename, STRAGGLER_COUNT);
     }
     // Some jobs are deleted before the reconciler copies them, some during it and some after.
     sleepUpTo(lagBound.multipliedBy(10));
     executeCalls(
         subtree, fileCount / 2, index -> new Call.Delete(formatFilePath(output, index), false));
+  }
+
+  /**
+   * The other writers keep creating files while one sends {@code commit}, as straggling tasks do.
+   */
+  private void commitAmongCreates(
+      Subtree subtree, IntFunction<Call> createFile, int countBefore, Call commit, int countAfter) {
+    executeCalls(
+        subtree,
+        countBefore + 1 + countAfter,
+        index -> index == countBefore ? commit : createFile.apply(index));
   }
 
   private void executeCalls(Subtree subtree, int callCount, IntFunction<Call> calls) {
