@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 final class Committer {
   private static final int MAX_CHUNK_WEIGHT = 1024;
 
+  /** Limits what the prepares of one transaction add to the sequencer's log. */
+  private static final int MAX_DEFERRABLE_BYTES = 4096;
+
   /** With thousands in flight, all would outlive their locks' timeout and abort. */
   private static final int MAX_TWO_PHASE_COUNT = 256;
 
@@ -55,12 +58,12 @@ final class Committer {
     this.twoPhaseLimiter = new ConcurrencyLimiter(scheduler, MAX_TWO_PHASE_COUNT);
   }
 
-  TwoPhaseCommit beginTwoPhase(boolean background) {
+  TwoPhaseCommit beginTwoPhase(boolean background, boolean deferrable) {
     var id =
         TransactionId.newBuilder()
             .setStartTimestamp(timestamps.getLatestTimestamp())
             .setRandom(scheduler.getRandom().nextLong());
-    return new TwoPhaseCommit(sequencer, partitions, id.build(), background);
+    return new TwoPhaseCommit(sequencer, partitions, id.build(), background, deferrable);
   }
 
   CompletableFuture<Long> commit(
@@ -111,7 +114,11 @@ final class Committer {
 
   private CompletableFuture<Long> commitInTwoPhases(
       Map<Integer, Update> updates, Commit.Builder commit, long weight, boolean background) {
-    TwoPhaseCommit transaction = beginTwoPhase(background);
+    boolean deferrable =
+        !background
+            && updates.values().stream().mapToLong(Update::getSerializedSize).sum()
+                <= MAX_DEFERRABLE_BYTES;
+    TwoPhaseCommit transaction = beginTwoPhase(background, deferrable);
     return transaction.commitAfter(transaction.prepare(splitIntoChunks(updates), weight), commit);
   }
 

@@ -69,7 +69,8 @@ final class DirectorySplitter {
 
   private CompletableFuture<Long> split(long directoryId) {
     var target = new Layout(directoryId, shardCount, 0, config.partitionCount());
-    TwoPhaseCommit transaction = committer.beginTwoPhase(/* background= */ false);
+    TwoPhaseCommit transaction =
+        committer.beginTwoPhase(/* background= */ false, /* deferrable= */ false);
     Update lock = Update.newBuilder().addShards(newShardUpdate(directoryId)).build();
     long weight = 4L * config.splitThreshold();
     CompletableFuture<?> prepared =

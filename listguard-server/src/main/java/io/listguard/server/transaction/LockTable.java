@@ -29,6 +29,7 @@ final class LockTable {
   private static final class PreparedTransaction {
     final Map<Integer, Update> chunks = new TreeMap<>();
     long deadlineNanos;
+    boolean deferrable;
     @Nullable Integer coordinatorId;
 
     boolean isAbandoned(long nowNanos, IntPredicate isNodeDown) {
@@ -85,11 +86,21 @@ final class LockTable {
     }
   }
 
+  boolean isAvailable(Prepare prepare) {
+    try {
+      checkAvailable(prepare.getUpdate(), prepare.getTransactionId());
+      return true;
+    } catch (ConflictException e) {
+      return false;
+    }
+  }
+
   synchronized void lock(Prepare prepare, long nowNanos) {
     TransactionId id = prepare.getTransactionId();
     PreparedTransaction transaction =
         transactions.computeIfAbsent(id, unused -> new PreparedTransaction());
     transaction.chunks.put(prepare.getChunkIndex(), prepare.getUpdate());
+    transaction.deferrable = prepare.getDeferrable();
     transaction.coordinatorId =
         prepare.hasCoordinatorNodeId() ? prepare.getCoordinatorNodeId() : null;
     transaction.deadlineNanos =
@@ -128,6 +139,11 @@ final class LockTable {
       }
     }
     return update;
+  }
+
+  synchronized boolean isDeferrable(TransactionId id) {
+    PreparedTransaction transaction = transactions.get(id);
+    return transaction != null && transaction.deferrable;
   }
 
   synchronized Map<Integer, Update> getChunks(TransactionId id) {

@@ -39,6 +39,10 @@ final class Pacer {
     }
   }
 
+  synchronized boolean isBusy() {
+    return busy;
+  }
+
   void scheduleBatch(Executor executor, Runnable batch) {
     if (!deferTask(() -> executor.execute(batch))) {
       executor.execute(batch);

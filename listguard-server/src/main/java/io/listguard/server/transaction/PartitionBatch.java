@@ -44,6 +44,7 @@ final class PartitionBatch {
   private final RowReader appliedRows;
   private final BufferedRows rows;
   private final Map<SlotKey, SlotState> slots = new HashMap<>();
+  private final List<Prepare> prepares = new ArrayList<>();
   private final LockTable locks;
   private final long horizon;
   private final long timestamp;
@@ -63,7 +64,7 @@ final class PartitionBatch {
     return Rows.parse(Int64Value.parser(), rows.get(HORIZON_KEY)).getValue();
   }
 
-  private static ByteString getPreparedKey(TransactionId id, int chunkIndex) {
+  static ByteString getPreparedKey(TransactionId id, int chunkIndex) {
     return Table.PREPARED
         .newKey()
         .add(id.getStartTimestamp())
@@ -83,9 +84,15 @@ final class PartitionBatch {
   void prepare(Prepare prepare, long nowNanos) {
     check(prepare.getUpdate(), prepare.getTransactionId());
     locks.lock(prepare, nowNanos);
+    prepares.add(prepare);
     rows.put(
         getPreparedKey(prepare.getTransactionId(), prepare.getChunkIndex()),
         prepare.toByteString());
+  }
+
+  /** Returns the accepted prepares, in order. */
+  List<Prepare> getPrepares() {
+    return prepares;
   }
 
   void resolve(TransactionId id, int chunkIndex, Outcome outcome) {

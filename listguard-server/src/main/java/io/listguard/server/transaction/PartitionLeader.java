@@ -57,7 +57,8 @@ final class PartitionLeader {
     this.scheduler = scheduler;
     this.sequencer = sequencer;
     this.timestamps = timestamps;
-    this.writer = new PartitionWriter(leadership, scheduler, timestamps, locks, splitter, pacer);
+    this.writer =
+        new PartitionWriter(leadership, term, scheduler, timestamps, locks, splitter, pacer);
     KeyBuilder preparedKeys = Table.PREPARED.newKey();
     leadership
         .getRows()
@@ -76,8 +77,15 @@ final class PartitionLeader {
 
   private CompletableFuture<Void> runMaintenance() {
     if (!registered) {
-      return sequencer.registerTerm(term).thenRun(() -> registered = true);
+      return sequencer
+          .registerTerm(term)
+          .thenAccept(
+              response -> {
+                writer.recoverPrepares(response.getRegistration().getCommittedPreparesList());
+                registered = true;
+              });
     }
+    writer.submitDeferredResolves(/* background= */ true);
     long horizon = timestamps.getHorizon();
     if (horizon > writer.getHorizon()) {
       Periodic.ignoreResult(writer.advanceHorizon(horizon));
@@ -102,10 +110,7 @@ final class PartitionLeader {
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
       case RESOLVE ->
           writer
-              .resolve(
-                  request.getResolve().getTransactionId(),
-                  request.getResolve().getOutcome(),
-                  request.getBackground())
+              .resolveOrDefer(request.getResolve(), request.getBackground())
               .thenApply(unused -> PeerResponse.getDefaultInstance());
       case READ_SHARD -> readShard(request.getReadShard(), timestamp, expensive);
       case READ_ROWS -> readRows(request.getReadRows(), timestamp, expensive);
@@ -196,6 +201,7 @@ final class PartitionLeader {
     if (holders.isEmpty()) {
       return batch;
     }
+    writer.submitDeferredResolves(/* background= */ false);
     return Futures.mapAll(
             holders.stream().filter(id -> id.getStartTimestamp() < timestamp).toList(),
             id ->

@@ -7,14 +7,20 @@ import io.listguard.protocol.RequestException;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
+import io.listguard.server.transaction.proto.DeferredPrepare;
 import io.listguard.server.transaction.proto.DirectWrite;
 import io.listguard.server.transaction.proto.Outcome;
+import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.Resolve;
 import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.TransactionId;
 import io.listguard.server.transaction.proto.Update;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * is appended. So a partition applies direct writes in timestamp order, and a batch that is marked
  * after a read has arrived has a timestamp above that read's. Nothing is appended before the
  * sequencer has registered the term.
+ *
+ * <p>A batch of only deferrable prepares is not appended. They were checked against applied rows
+ * alone, and the next append includes them.
  */
 final class PartitionWriter {
   private static final class BatchInFlight {
@@ -42,6 +51,7 @@ final class PartitionWriter {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final Leadership leadership;
+  private final PartitionTerm term;
   private final Scheduler scheduler;
   private final TimestampSource timestamps;
   private final LockTable locks;
@@ -51,6 +61,8 @@ final class PartitionWriter {
   private final Pacer pacer;
   private final Executor executor;
   private final HeaderCache rows;
+  private final DeferredPrepares deferredPrepares;
+  private final List<Resolve> deferredResolves = new ArrayList<>();
   private boolean running;
   private boolean scheduled;
 
@@ -64,6 +76,7 @@ final class PartitionWriter {
 
   PartitionWriter(
       Leadership leadership,
+      PartitionTerm term,
       Scheduler scheduler,
       TimestampSource timestamps,
       LockTable locks,
@@ -72,7 +85,9 @@ final class PartitionWriter {
     this.pacer = pacer;
     this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
     this.rows = new HeaderCache(leadership.getRows());
+    this.deferredPrepares = new DeferredPrepares(rows, locks);
     this.leadership = leadership;
+    this.term = term;
     this.scheduler = scheduler;
     this.timestamps = timestamps;
     this.locks = locks;
@@ -88,7 +103,12 @@ final class PartitionWriter {
     return horizon;
   }
 
-  CompletableFuture<PeerResponse> write(DirectWrite write, boolean background) {
+  void recoverPrepares(List<DeferredPrepare> committed) {
+    deferredPrepares.recover(committed, scheduler.nanoTime());
+  }
+
+  synchronized CompletableFuture<PeerResponse> write(DirectWrite write, boolean background) {
+    submitDeferredResolves(/* background= */ true);
     return submit(
         PartitionCommand.Kind.WRITE,
         write.getUpdate(),
@@ -96,12 +116,38 @@ final class PartitionWriter {
         batch -> batch.write(write, timestamps.getMoves()));
   }
 
-  CompletableFuture<PeerResponse> prepare(Prepare prepare, boolean background) {
+  synchronized CompletableFuture<PeerResponse> prepare(Prepare prepare, boolean background) {
+    boolean deferrable =
+        prepare.getDeferrable()
+            && deferredPrepares.hasCapacity(1)
+            && (deferredResolves.isEmpty() || locks.isAvailable(prepare));
+    if (!deferrable) {
+      submitDeferredResolves(background);
+    }
     return submit(
-        PartitionCommand.Kind.PREPARE,
+        deferrable ? PartitionCommand.Kind.DEFERRABLE_PREPARE : PartitionCommand.Kind.PREPARE,
         prepare.getUpdate(),
         background,
         batch -> batch.prepare(prepare, scheduler.nanoTime()));
+  }
+
+  /** On a quiet node, a deferrable prepare stays locked until {@link #submitDeferredResolves}. */
+  synchronized CompletableFuture<Void> resolveOrDefer(Resolve resolve, boolean background) {
+    if (pacer.isBusy()
+        || deferredResolves.size() + 1 >= DeferredPrepares.CAPACITY
+        || !locks.isDeferrable(resolve.getTransactionId())) {
+      submitDeferredResolves(background);
+      return resolve(resolve.getTransactionId(), resolve.getOutcome(), background);
+    }
+    deferredResolves.add(resolve);
+    return DONE;
+  }
+
+  synchronized void submitDeferredResolves(boolean background) {
+    for (Resolve resolve : deferredResolves) {
+      Periodic.ignoreResult(resolve(resolve.getTransactionId(), resolve.getOutcome(), background));
+    }
+    deferredResolves.clear();
   }
 
   /** Completes once every prepared chunk of the transaction is applied or discarded. */
@@ -188,7 +234,7 @@ final class PartitionWriter {
     for (PartitionCommand command : commands) {
       boolean isWrite = command.kind() == PartitionCommand.Kind.WRITE;
       needsTimestamp |= isWrite;
-      if (command.kind() != PartitionCommand.Kind.PREPARE) {
+      if (isWrite || command.kind() == PartitionCommand.Kind.RELEASE) {
         for (ShardUpdate shard : command.update().getShardsList()) {
           (isWrite ? batch.writtenDirectories : batch.resolvedDirectories)
               .add(shard.getDirectoryId());
@@ -211,7 +257,8 @@ final class PartitionWriter {
 
   private void append(BatchInFlight batch, List<PartitionCommand> commands) {
     var rejections = new RuntimeException[commands.size()];
-    var response = PeerResponse.newBuilder().setTimestamp(batch.timestamp).build();
+    var responses = new PeerResponse[commands.size()];
+    Arrays.fill(responses, PeerResponse.newBuilder().setTimestamp(batch.timestamp).build());
     Futures.addCallback(
         Futures.call(
             () -> {
@@ -223,10 +270,18 @@ final class PartitionWriter {
                   rejections[i] = e;
                 }
               }
+              if (isDeferrable(commands)) {
+                Iterator<Prepare> accepted = evaluation.getPrepares().iterator();
+                Arrays.setAll(
+                    responses,
+                    i -> rejections[i] == null ? deferPrepare(accepted.next()) : responses[i]);
+                return DONE;
+              }
               evaluation
                   .findSplitCandidates(splitter.getThreshold())
                   .forEach(splitter::requestSplit);
               RowBatch writes = evaluation.finish();
+              deferredPrepares.drainTo(writes);
               return writes.getWrites().isEmpty()
                   ? DONE
                   : rows.appendBatch(writes, leadership::append);
@@ -237,7 +292,7 @@ final class PartitionWriter {
               Lists.transform(commands, PartitionCommand::waiter),
               (result, i) -> {
                 if (rejections[i] == null) {
-                  result.complete(response);
+                  result.complete(responses[i]);
                 } else {
                   result.completeExceptionally(rejections[i]);
                 }
@@ -248,6 +303,19 @@ final class PartitionWriter {
           // Waiting readers must find the leadership ended, since the batch may yet be committed.
           Periodic.ignoreResult(leadership.getEnd().thenRun(() -> fail(batch, commands, unknown)));
         });
+  }
+
+  private boolean isDeferrable(List<PartitionCommand> commands) {
+    return deferredPrepares.hasCapacity(commands.size())
+        && commands.stream()
+            .allMatch(command -> command.kind() == PartitionCommand.Kind.DEFERRABLE_PREPARE);
+  }
+
+  private PeerResponse deferPrepare(Prepare prepare) {
+    return PeerResponse.newBuilder()
+        .setDeferred(
+            DeferredPrepare.newBuilder().setTerm(term).setSequence(deferredPrepares.add(prepare)))
+        .build();
   }
 
   private void fail(BatchInFlight batch, List<PartitionCommand> commands, Throwable failure) {

@@ -6,12 +6,14 @@ import io.listguard.protocol.wire.Failure;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import io.listguard.server.transaction.proto.Commit;
+import io.listguard.server.transaction.proto.DeferredPrepare;
 import io.listguard.server.transaction.proto.DirectoryMove;
 import io.listguard.server.transaction.proto.Outcome;
 import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.listguard.server.transaction.proto.SequencerState;
 import io.listguard.server.transaction.proto.SnapshotPin;
+import io.listguard.server.transaction.proto.TermRegistration;
 import io.listguard.server.transaction.proto.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,9 +60,11 @@ final class SequencerBatch {
           ErrorCode.OUTCOME_UNKNOWN, "The transaction is older than the history horizon");
     }
     if (!appliedMoves.passes(commit.getPathChecksList())
-        || !batchMoves.passes(commit.getPathChecksList())) {
+        || !batchMoves.passes(commit.getPathChecksList())
+        || !commit.getDeferredPreparesList().stream().allMatch(this::hasRegisteredTerm)) {
       return abort(id);
     }
+    commit.getDeferredPreparesList().forEach(this::storePrepare);
     long timestamp = nextTimestamp++;
     for (long directoryId : commit.getMovedDirectoryIdsList()) {
       var move =
@@ -69,6 +73,27 @@ final class SequencerBatch {
       moves.add(move);
     }
     return recordOutcome(id, Outcome.newBuilder().setCommitTimestamp(timestamp).build());
+  }
+
+  private boolean hasRegisteredTerm(DeferredPrepare deferred) {
+    return deferred.getTerm().getTerm() == readTerm(deferred.getTerm().getPartition());
+  }
+
+  private void storePrepare(DeferredPrepare deferred) {
+    ByteString key = getPrepareKey(deferred.getTerm().getPartition(), deferred.getSequence());
+    // A higher number shows that the partition has logged this prepare.
+    if (Rows.parse(DeferredPrepare.parser(), rows.get(key)).getSequence()
+        < deferred.getSequence()) {
+      rows.put(key, deferred.toByteString());
+    }
+  }
+
+  private static ByteString getPrepareKey(int partition, long sequence) {
+    return Table.DEFERRED_PREPARE
+        .newKey()
+        .add(partition)
+        .add(sequence % DeferredPrepares.CAPACITY)
+        .build();
   }
 
   PeerResponse abort(TransactionId id) {
@@ -87,12 +112,31 @@ final class SequencerBatch {
   }
 
   PeerResponse registerTerm(PartitionTerm term) {
-    ByteString key = Table.PARTITION_TERM.newKey().add(term.getPartition()).build();
-    if (term.getTerm() > Rows.parse(PartitionTerm.parser(), rows.get(key)).getTerm()) {
-      rows.put(key, term.toByteString());
+    long registeredTerm = readTerm(term.getPartition());
+    if (term.getTerm() < registeredTerm) {
+      return createFailure(
+          ErrorCode.UNAVAILABLE, "Term " + registeredTerm + " has replaced term " + term.getTerm());
+    }
+    if (term.getTerm() > registeredTerm) {
+      rows.put(getTermKey(term.getPartition()), term.toByteString());
       terms.add(term);
     }
-    return PeerResponse.getDefaultInstance();
+    var registration = TermRegistration.newBuilder();
+    for (int sequence = 0; sequence < DeferredPrepares.CAPACITY; sequence++) {
+      ByteString value = rows.get(getPrepareKey(term.getPartition(), sequence));
+      if (value != null) {
+        registration.addCommittedPrepares(Rows.parse(DeferredPrepare.parser(), value));
+      }
+    }
+    return PeerResponse.newBuilder().setRegistration(registration).build();
+  }
+
+  private long readTerm(int partition) {
+    return Rows.parse(PartitionTerm.parser(), rows.get(getTermKey(partition))).getTerm();
+  }
+
+  private static ByteString getTermKey(int partition) {
+    return Table.PARTITION_TERM.newKey().add(partition).build();
   }
 
   PeerResponse pinSnapshot(SnapshotPin pin) {

@@ -12,6 +12,8 @@ public enum Table {
   PARTITION_TERM(3),
   /** Sequencer: (pinned timestamp, expiry timestamp). */
   SNAPSHOT_PIN(4),
+  /** Sequencer: (partition, sequence number modulo a capacity) to a committed DeferredPrepare. */
+  DEFERRED_PREPARE(5),
 
   /** The partition's history horizon. */
   HORIZON(16),
@@ -35,6 +37,8 @@ public enum Table {
   PARENT_LINK(25),
   /** Partition 0: one TokenList. */
   TOKENS(26),
+  /** The sequence number up to which the partition's log has its deferred prepares. */
+  LOGGED_SEQUENCE(30),
   /** Partition 0: exists from before the cluster writes its ownership object. */
   OWNERSHIP_INTENT(60),
   /** Partition 0: the id of the backup that is being restored. */

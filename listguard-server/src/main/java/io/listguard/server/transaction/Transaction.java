@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Conditions and writes that take effect at one timestamp, or not at all. A later write or
  * condition on the same row or slot replaces the earlier one. A transaction that stays within one
- * partition and moves no directory costs one log append; any other costs three. Not thread-safe.
+ * partition and moves no directory costs one log append; any other costs up to three. Not
+ * thread-safe.
  */
 public final class Transaction {
   private static final class ShardChanges {

@@ -4,6 +4,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.proto.Commit;
+import io.listguard.server.transaction.proto.DeferredPrepare;
 import io.listguard.server.transaction.proto.Outcome;
 import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.Prepare;
@@ -14,8 +15,10 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
@@ -32,14 +35,22 @@ final class TwoPhaseCommit {
   private final PartitionClient partitions;
   private final TransactionId id;
   private final boolean background;
+  private final boolean deferrable;
+  private final Queue<DeferredPrepare> deferredPrepares = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Integer> chunkCounts = new ConcurrentSkipListMap<>();
 
+  /** With {@code deferrable}, partitions may use {@link DeferredPrepares}. */
   TwoPhaseCommit(
-      SequencerClient sequencer, PartitionClient partitions, TransactionId id, boolean background) {
+      SequencerClient sequencer,
+      PartitionClient partitions,
+      TransactionId id,
+      boolean background,
+      boolean deferrable) {
     this.sequencer = sequencer;
     this.partitions = partitions;
     this.id = id;
     this.background = background;
+    this.deferrable = deferrable;
   }
 
   TransactionId getId() {
@@ -65,12 +76,20 @@ final class TwoPhaseCommit {
                         .setChunkIndex(chunkCounts.merge(entry.getKey(), 1, Integer::sum))
                         .setUpdate(remaining.next())
                         .setTimeoutMillis(timeoutMillis)
+                        .setDeferrable(deferrable)
                         .setCoordinatorNodeId(partitions.getNodeId());
                 return partitions
                     .write(
                         entry.getKey(),
                         PartitionRequest.newBuilder().setBackground(background).setPrepare(prepare))
-                    .thenApply(unused -> remaining.hasNext());
+                    .thenApply(
+                        response -> {
+                          if (response.hasDeferred()) {
+                            deferredPrepares.add(
+                                response.getDeferred().toBuilder().setPrepare(prepare).build());
+                          }
+                          return remaining.hasNext();
+                        });
               });
         });
   }
@@ -82,7 +101,10 @@ final class TwoPhaseCommit {
             failure -> {
               throw abandon(Futures.unwrap(failure));
             })
-        .thenCompose(unused -> sequencer.commit(commit.setTransactionId(id).build()))
+        .thenCompose(
+            unused ->
+                sequencer.commit(
+                    commit.setTransactionId(id).addAllDeferredPrepares(deferredPrepares).build()))
         .thenApply(
             outcome -> {
               resolve(outcome);
