@@ -47,6 +47,11 @@ public interface Scheduler extends Executor {
     return this;
   }
 
+  /** As {@link #getGroupExecutor}, for a batch of one small request. It saves a thread hop. */
+  default Executor getSingleRequestExecutor(int groupId) {
+    return getGroupExecutor(groupId);
+  }
+
   default CompletableFuture<Void> sleep(Duration delay) {
     var elapsed = new CompletableFuture<Void>();
     schedule(delay, () -> elapsed.complete(null));

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.listguard.common.Scheduler;
 import io.listguard.common.SystemScheduler;
 import io.listguard.protocol.rpc.EventLoops;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.random.RandomGenerator;
 /**
  * The threads of an index node. A request stays on the event loop that read it. Timestamp rounds
  * and log batches have threads of their own, so none of them queues behind the scans, encoding and
- * reconciliation in the worker pool.
+ * reconciliation in the worker pool. Those of a single request start on its event loop.
  */
 final class NodeThreads implements Scheduler {
   final EventLoops clientLoops;
@@ -64,6 +65,11 @@ final class NodeThreads implements Scheduler {
   @Override
   public Executor getGroupExecutor(int groupId) {
     return groupId == 0 ? timestampExecutor : batchThreads.get(groupId % batchThreads.size());
+  }
+
+  @Override
+  public Executor getSingleRequestExecutor(int groupId) {
+    return getCallerExecutor() instanceof EventLoop loop ? loop : getGroupExecutor(groupId);
   }
 
   @Override

@@ -51,6 +51,7 @@ final class MutationCall {
   private final ByteString resultKey;
   private final long startNanos;
   private int attemptCount;
+  private boolean commitAttempted;
 
   MutationCall(
       Scheduler scheduler,
@@ -126,6 +127,10 @@ final class MutationCall {
   }
 
   private CompletableFuture<Response> attemptUnlessLogged(long timestamp) {
+    // A commit conflicts with a logged result, so the read can wait until one has failed.
+    if (!commitAttempted) {
+      return attempt(timestamp, /* optimistic= */ false);
+    }
     return index
         .getRow(getResultPartition(index.beginTransaction()), resultKey, timestamp)
         .thenCompose(
@@ -182,6 +187,7 @@ final class MutationCall {
   }
 
   private CompletableFuture<Response> commit(Transaction transaction, Response result) {
+    commitAttempted = true;
     int partition = getResultPartition(transaction);
     transaction.requireLayout(firstSlot);
     transaction.requireRow(partition, resultKey, null);

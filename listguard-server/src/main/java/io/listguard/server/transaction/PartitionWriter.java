@@ -48,6 +48,7 @@ final class PartitionWriter {
     volatile long timestamp;
   }
 
+  private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final Leadership leadership;
@@ -203,17 +204,23 @@ final class PartitionWriter {
     boolean becomesUrgent = !urgent && !background && kind != PartitionCommand.Kind.WRITE;
     urgent |= becomesUrgent;
     if (!running && (!scheduled || becomesUrgent)) {
-      scheduleBatch();
+      boolean single =
+          !scheduled
+              && !background
+              && !pacer.isBusy()
+              && PartitionCommand.getWeight(update) <= MAX_SINGLE_REQUEST_WEIGHT;
+      scheduleBatch(
+          single ? scheduler.getSingleRequestExecutor(leadership.getGroupId()) : executor);
     }
     return command.waiter().result();
   }
 
-  private synchronized void scheduleBatch() {
+  private synchronized void scheduleBatch(Executor batchExecutor) {
     scheduled = true;
     if (urgent) {
-      executor.execute(this::startNextBatch);
+      batchExecutor.execute(this::startNextBatch);
     } else {
-      pacer.scheduleBatch(executor, this::startNextBatch);
+      pacer.scheduleBatch(batchExecutor, this::startNextBatch);
     }
   }
 
@@ -331,7 +338,7 @@ final class PartitionWriter {
     synchronized (this) {
       running = false;
       if (!queue.isEmpty()) {
-        scheduleBatch();
+        scheduleBatch(executor);
       }
     }
   }

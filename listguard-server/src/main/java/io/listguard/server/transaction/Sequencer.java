@@ -163,7 +163,7 @@ final class Sequencer {
     queue.add(command);
     if (!appending) {
       appending = true;
-      scheduleBatch();
+      scheduler.getSingleRequestExecutor(leadership.getGroupId()).execute(this::appendNextBatch);
     }
     return command.waiter().result();
   }

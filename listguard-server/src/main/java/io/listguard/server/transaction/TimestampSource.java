@@ -31,6 +31,7 @@ final class TimestampSource {
 
   private List<Waiter<Long>> waiters = new ArrayList<>();
   private boolean requesting;
+  private volatile int lastRoundSize;
   private volatile long latestTimestamp;
   private volatile long horizon;
 
@@ -49,7 +50,11 @@ final class TimestampSource {
       }
       requesting = true;
     }
-    scheduleRound();
+    if (lastRoundSize == 1 && !pacer.isBusy()) {
+      scheduler.getSingleRequestExecutor(0).execute(this::startRound);
+    } else {
+      scheduleRound();
+    }
     return waiter.result();
   }
 
@@ -64,6 +69,7 @@ final class TimestampSource {
       waiters = new ArrayList<>();
     }
     pacer.recordOperations(round.size());
+    lastRoundSize = round.size();
     Futures.addCallback(
         sequencer.requestTimestamp(latestTimestamp),
         grant -> {
