@@ -23,6 +23,9 @@ final class TimestampSource {
   private static final Duration BUSY_ROUND_INTERVAL = Duration.ofMillis(2);
   private static final int BUSY_CALLS_PER_SECOND = 6000;
 
+  /** A round with this many callers is not paced, since its cost per caller is already small. */
+  private static final int FULL_ROUND_SIZE = 64;
+
   private final Scheduler scheduler;
   private final Pacer pacer;
   private final SequencerClient sequencer;
@@ -43,28 +46,37 @@ final class TimestampSource {
 
   CompletableFuture<Long> takeTimestamp() {
     Waiter<Long> waiter = Waiter.createForCaller(scheduler);
+    int waiterCount;
     synchronized (this) {
       waiters.add(waiter);
       if (requesting) {
         return waiter.result();
       }
-      requesting = true;
+      waiterCount = waiters.size();
     }
-    if (lastRoundSize == 1 && !pacer.isBusy()) {
+    if (waiterCount == 1 && lastRoundSize == 1 && !pacer.isBusy()) {
       scheduler.getSingleRequestExecutor(0).execute(this::startRound);
-    } else {
-      scheduleRound();
+    } else if (waiterCount == 1 || waiterCount == FULL_ROUND_SIZE) {
+      scheduleRound(waiterCount);
     }
     return waiter.result();
   }
 
-  private void scheduleRound() {
-    pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
+  private void scheduleRound(int waiterCount) {
+    if (waiterCount >= FULL_ROUND_SIZE) {
+      scheduler.getGroupExecutor(0).execute(this::startRound);
+    } else {
+      pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
+    }
   }
 
   private void startRound() {
     List<Waiter<Long>> round;
     synchronized (this) {
+      if (requesting || waiters.isEmpty()) {
+        return;
+      }
+      requesting = true;
       round = waiters;
       waiters = new ArrayList<>();
     }
@@ -82,13 +94,14 @@ final class TimestampSource {
 
   private void endRound(List<Waiter<Long>> round, Consumer<CompletableFuture<Long>> completer) {
     Waiter.completeAll(round, (result, index) -> completer.accept(result));
+    int waiterCount;
     synchronized (this) {
-      requesting = !waiters.isEmpty();
-      if (!requesting) {
-        return;
-      }
+      requesting = false;
+      waiterCount = waiters.size();
     }
-    scheduleRound();
+    if (waiterCount > 0) {
+      scheduleRound(waiterCount);
+    }
   }
 
   private void accept(TimestampGrant grant) {
