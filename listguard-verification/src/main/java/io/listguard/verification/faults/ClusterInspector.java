@@ -37,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,6 +96,16 @@ public final class ClusterInspector implements AutoCloseable {
   public ClusterStatus getStatus() throws ListGuardException {
     var request = AdminRequest.newBuilder().setGetClusterStatus(true).build();
     return client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
+  }
+
+  /** Scans the index. The result is empty if a node cannot finish that in time. */
+  public OptionalLong countTombstones() throws ListGuardException {
+    var request =
+        AdminRequest.newBuilder().setGetClusterStatus(true).setIncludeSurvey(true).build();
+    ClusterStatus status = client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
+    return status.hasSurvey()
+        ? OptionalLong.of(status.getSurvey().getTombstoneCount())
+        : OptionalLong.empty();
   }
 
   public static int countLedGroups(NodeStatus node) {

@@ -35,17 +35,25 @@ final class ListingDigest {
     return hashEntry(bytes, bytes.length, length);
   }
 
+  /** No multiplication waits for another, because this runs 100 million times a second. */
   private static long hashEntry(byte[] name, int nameLength, long length) {
     long hash = mix(length << 11 | nameLength);
-    int offset = 0;
-    for (; offset + Long.BYTES <= nameLength; offset += Long.BYTES) {
-      hash = mix(hash ^ (long) WORDS.get(name, offset));
+    if (nameLength < Long.BYTES) {
+      for (int offset = 0; offset < nameLength; offset++) {
+        hash = addWord(hash, name[offset]);
+      }
+    } else {
+      int lastOffset = nameLength - Long.BYTES;
+      for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+        hash = addWord(hash, (long) WORDS.get(name, offset));
+      }
+      hash = addWord(hash, (long) WORDS.get(name, lastOffset));
     }
-    long tail = 0;
-    for (; offset < nameLength; offset++) {
-      tail = tail << 8 | (name[offset] & 0xff);
-    }
-    return mix(mix(hash ^ tail));
+    return mix(mix(hash));
+  }
+
+  private static long addWord(long hash, long word) {
+    return Long.rotateLeft(hash, 23) + mix(word);
   }
 
   private static long mix(long value) {

@@ -7,12 +7,11 @@ import io.listguard.protocol.wire.NodeStatus;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -52,7 +51,7 @@ final class NightTimeline {
                 listings.add(histogram);
               }
             });
-    Map<String, Long> row = new LinkedHashMap<>();
+    Map<String, Object> row = new LinkedHashMap<>();
     row.put("seconds", TimeUnit.NANOSECONDS.toSeconds(nowNanos - startNanos));
     for (String name : LOOP_NAMES) {
       long last = lastCounts.getOrDefault(name, 0L);
@@ -75,11 +74,13 @@ final class NightTimeline {
             .mapToLong(node -> node.getReconciler().getBacklogAgeSeconds())
             .max()
             .orElse(0));
-    long residentKib = 0;
+    OptionalLong tombstoneCount = context.getInspector().countTombstones();
+    row.put("tombstone_count", tombstoneCount.isPresent() ? tombstoneCount.getAsLong() : "NaN");
+    long residentKib = context.readMaxIndexMemoryKib("VmRSS:");
     long diskKib = 0;
     for (NodeStatus node : nodes) {
       ClusterProcess process = context.getIndexNode(node.getNodeId());
-      residentKib = Math.max(residentKib, readResidentKib(process));
+
       diskKib = Math.max(diskKib, readDiskKib(process));
     }
     maxResidentKib = Math.max(maxResidentKib, residentKib);
@@ -91,18 +92,6 @@ final class NightTimeline {
     output.append(Joiner.on(',').join(row.values())).append('\n').flush();
     lastNanos = nowNanos;
     return listings;
-  }
-
-  private static long readResidentKib(ClusterProcess process) throws IOException {
-    Optional<ProcessHandle> handle = process.findHandle();
-    if (handle.isEmpty()) {
-      return 0;
-    }
-    try (var status =
-        new Scanner(Path.of("/proc/" + handle.get().pid() + "/status"), StandardCharsets.UTF_8)) {
-      status.findWithinHorizon("VmRSS:", 0);
-      return status.nextLong();
-    }
   }
 
   /** {@code du} counts the hard links of checkpoints once, and tolerates files that vanish. */

@@ -34,12 +34,12 @@ import picocli.CommandLine.Spec;
 abstract class ScenarioCommand implements Callable<Integer> {
   /** A growing heap touches new pages in collections, which then take up to a second in a VM. */
   private static final String[] FULL_SIZE_JVM_OPTIONS = {
-    "-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-XX:ParallelGCThreads=8"
+    "-Xms3g", "-Xmx3g", "-XX:+AlwaysPreTouch", "-XX:ParallelGCThreads=8"
   };
 
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Option(names = "--full", description = "Use the full sizes, 90 s of lag and 4 GiB heaps.")
+  @Option(names = "--full", description = "Use the full sizes, 90 s of lag and 3 GiB heaps.")
   private boolean full;
 
   @Option(names = "--max-lag", description = "The store's lag and the lag bound.")

@@ -34,6 +34,9 @@ import io.listguard.verification.history.Violation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
@@ -134,6 +138,25 @@ final class ScenarioContext implements Closeable {
 
   private static double getCpuSeconds(ProcessHandle process) {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+
+  /** Returns the highest value of a field of Linux's process status, or 0 without such a file. */
+  long readMaxIndexMemoryKib(String fieldLabel) throws IOException {
+    long maxKib = 0;
+    for (ClusterProcess process : getProcesses()) {
+      Optional<Path> statusFile =
+          process
+              .findHandle()
+              .map(handle -> Path.of("/proc/" + handle.pid() + "/status"))
+              .filter(Files::exists);
+      if (process.getRole() == ProcessRole.INDEX && statusFile.isPresent()) {
+        try (var status = new Scanner(statusFile.get(), StandardCharsets.UTF_8)) {
+          status.findWithinHorizon(fieldLabel, 0);
+          maxKib = Math.max(maxKib, status.nextLong());
+        }
+      }
+    }
+    return maxKib;
   }
 
   ClusterProcess getProcess(String name) {
