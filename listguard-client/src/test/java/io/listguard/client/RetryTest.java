@@ -79,6 +79,16 @@ class RetryTest {
   }
 
   @Test
+  void refusedHedgesAreRepeatedAtDoublingIntervals() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    index.attemptCount = 0;
+    index.faultOfNode = node -> index.attemptCount == 1 ? Fault.REQUEST_LOST : Fault.OVERLOADED;
+
+    assertThat(awaitFailure(putFile())).contains(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(index.attemptCount).isBetween(4, 5);
+  }
+
+  @Test
   void cachedParentCostsOneRequest() {
     assertThat(awaitFailure(putFile())).isEmpty();
     index.attemptCount = 0;

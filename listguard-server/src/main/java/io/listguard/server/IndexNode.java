@@ -11,6 +11,7 @@ import io.listguard.common.Settings;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.AdaptiveTimeout;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
 import io.listguard.protocol.rpc.RpcLimits;
@@ -37,6 +38,7 @@ import io.listguard.server.replication.ReplicationConfig;
 import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.EndpointAdvertiser;
 import io.listguard.server.rpc.PeerChannels;
@@ -95,10 +97,13 @@ public final class IndexNode {
                 ? configuredThreadCount
                 : Runtime.getRuntime().availableProcessors());
     signer = new TokenSigner(settings.get(NodeSettings.SECRET));
+    Duration electionTimeout = settings.get(ReplicationSettings.ELECTION_TIMEOUT);
     peers =
         new PeerChannels(
             scheduler,
-            createTransport(scheduler.bulkLoops),
+            // Pings detect a failed node, and a busy one can be silent on these connections.
+            createTransport(
+                scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
             this::reportSequencerTerm,
             this::isNodeDown);
@@ -111,21 +116,20 @@ public final class IndexNode {
     replicas =
         ReplicaHost.open(
             createReplicationConfig(settings),
-            createTransport(scheduler.controlLoop),
+            createTransport(scheduler.controlLoop, electionTimeout),
             services.getTransactions());
     auditLog =
         new AuditLog(
             settings.get(NodeSettings.AUDIT_DIRECTORY), settings.get(NodeSettings.AUDIT_LOG_SIZE));
   }
 
-  private NettyTransport createTransport(EventLoops loops) throws IOException {
+  private NettyTransport createTransport(EventLoops loops, Duration heartbeatTimeout)
+      throws IOException {
     return new NettyTransport(
         loops,
         signer.createToken(TokenSigner.INDEX_NODE),
         TlsSettings.createClientContext(settings),
-        Comparators.max(
-            NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT,
-            settings.get(ReplicationSettings.ELECTION_TIMEOUT)));
+        Comparators.max(NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT, heartbeatTimeout));
   }
 
   private Optional<TermReport> reportSequencerTerm() {
@@ -212,6 +216,7 @@ public final class IndexNode {
     resources.register(services::close);
     resources.register(replicas::close);
     replicas.start();
+    peers.monitorFailures();
     services.start();
     Periodic.start(scheduler, REVOCATION_POLL_INTERVAL, replicas.getFailure(), tokens::readTokens);
 
@@ -223,7 +228,13 @@ public final class IndexNode {
             tokens);
     RequestHandler handler =
         services.createHandler(
-            next -> new AccessControl(tokens, admin.createHandler(backups.createHandler(next))));
+            next ->
+                new AccessControl(
+                    tokens,
+                    admin.createHandler(
+                        backups.createHandler(
+                            new AdmissionControl(
+                                scheduler, scheduler.listRequestThreads(), next)))));
     RpcServer clientServer =
         startClientServer(
             scheduler.clientLoops,
@@ -247,6 +258,7 @@ public final class IndexNode {
     startServer(
         NodeSettings.PEER_ADDRESS,
         RpcServer.builder(scheduler.peerLoops, this::authenticatePeer)
+            .setControlLoops(scheduler.pingLoop)
             .addService(RpcService.RAFT, RaftRequest.parser(), replicas)
             .addService(RpcService.CLIENT, Request.parser(), adminHandler)
             .addService(

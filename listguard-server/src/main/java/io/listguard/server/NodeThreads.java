@@ -1,5 +1,6 @@
 package io.listguard.server;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.listguard.common.Scheduler;
@@ -24,6 +25,9 @@ final class NodeThreads implements Scheduler {
   /** Serve the connections from other nodes. */
   final EventLoops peerLoops;
 
+  /** Answers pings, votes and confirmations, which must not queue behind peer requests. */
+  final EventLoops pingLoop = new EventLoops("ping", 1);
+
   /** Sends the timestamp requests and Raft messages. */
   final EventLoops controlLoop = new EventLoops("control", 1);
 
@@ -47,14 +51,16 @@ final class NodeThreads implements Scheduler {
     for (int i = 0; i < half; i++) {
       batchThreads.add(Executors.newSingleThreadExecutor(factory));
     }
-    for (Executor thread :
-        Iterables.<Executor>concat(
-            clientLoops.listLoops(),
-            peerLoops.listLoops(),
-            controlLoop.listLoops(),
-            batchThreads)) {
+    for (Executor thread : listRequestThreads()) {
       thread.execute(() -> callerExecutor.set(thread));
     }
+  }
+
+  /** Returns the threads that a small request passes through. */
+  List<Executor> listRequestThreads() {
+    return ImmutableList.copyOf(
+        Iterables.<Executor>concat(
+            clientLoops.listLoops(), peerLoops.listLoops(), controlLoop.listLoops(), batchThreads));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.listguard.client.transport;
 
+import com.google.common.primitives.Ints;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts of one request, at most one at a time on each node. All carry the same bytes.
+ * The attempts of one request, at most one at a time on each node. All carry the same body.
  *
  * <p>Invariant: a request with an effect fails with a code other than {@code OUTCOME_UNKNOWN} only
  * if that failure is its logged result, or if every attempt has ended and was refused or never
@@ -29,6 +30,9 @@ final class RetriedCall {
   private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_OVERLOAD_DELAY = Duration.ofSeconds(1);
 
+  /** An overloaded node refuses a hedge, which would only duplicate another node's work. */
+  private static final Duration HEDGE_QUEUE_TIMEOUT = Duration.ofMillis(200);
+
   private final RequestSender sender;
   private final Scheduler scheduler;
   private final RpcMessage<Request> request;
@@ -36,6 +40,7 @@ final class RetriedCall {
   private final List<RpcChannel> channels;
   private final int nodeCount;
   private final int firstNode;
+  private final long startNanos;
   private final CompletableFuture<RpcMessage<Response>> result = new CompletableFuture<>();
 
   private final BitSet pendingNodes = new BitSet();
@@ -59,6 +64,7 @@ final class RetriedCall {
     this.nodeCount = channels.size();
     this.firstNode = sender.getPreferredNode(channels);
     this.nextNode = firstNode;
+    this.startNanos = scheduler.nanoTime();
     this.attemptStartNanos = new long[nodeCount];
   }
 
@@ -69,9 +75,10 @@ final class RetriedCall {
 
   private void startAttempt() {
     int node;
+    boolean hedging;
     long remainingNanos = getRemainingNanos();
     synchronized (this) {
-      boolean hedging = !pendingNodes.isEmpty();
+      hedging = !pendingNodes.isEmpty();
       if (decided
           || permanentFailure != null
           || pendingNodes.cardinality() == (policy.hedged() ? nodeCount : 1)
@@ -88,12 +95,19 @@ final class RetriedCall {
           scheduler.scheduleTimeout(
               sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()), this::startAttempt);
     }
-    sendAttempt(node, Duration.ofNanos(Math.max(1, remainingNanos)));
+    Duration timeout = Duration.ofNanos(Math.max(1, remainingNanos));
+    sendAttempt(
+        node, timeout, hedging ? HEDGE_QUEUE_TIMEOUT.toMillis() : timeout.toMillis() * 2 / 3);
   }
 
-  private void sendAttempt(int node, Duration timeout) {
+  private void sendAttempt(int node, Duration timeout, long queueTimeoutMillis) {
+    var attempt =
+        RpcMessage.of(
+            request.message().toBuilder()
+                .setQueueTimeoutMillis(Ints.saturatedCast(queueTimeoutMillis))
+                .build());
     Futures.addCallback(
-        channels.get(node).call(RpcService.CLIENT, request, Response.parser(), timeout),
+        channels.get(node).call(RpcService.CLIENT, attempt, Response.parser(), timeout),
         reply -> handleReply(node, reply),
         cause ->
             handleFailure(
@@ -131,12 +145,12 @@ final class RetriedCall {
   /** Returns the outcome of the call if {@code failure} decides it. */
   private synchronized @Nullable Failure recordFailure(int node, Failure failure) {
     pendingNodes.clear(node);
+    long attemptNanos = scheduler.nanoTime() - attemptStartNanos[node];
     if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       mayHaveApplied = true;
       minAttemptNanos = 0;
     } else if (policy.hasEffect() && !mayHaveApplied) {
-      long refusalNanos = scheduler.nanoTime() - attemptStartNanos[node];
-      minAttemptNanos = Math.max(minAttemptNanos, refusalNanos + MAX_FAILOVER_DELAY.toNanos());
+      minAttemptNanos = Math.max(minAttemptNanos, attemptNanos + MAX_FAILOVER_DELAY.toNanos());
     }
     if (decided) {
       return null;
@@ -149,10 +163,18 @@ final class RetriedCall {
       permanentFailure = failure;
     }
     Duration delay = getRetryDelay(failure.getCode(), failureCount++);
+    if (!pendingNodes.isEmpty()
+        && (failure.getCode() == ErrorCode.OVERLOADED || failureCount > nodeCount)) {
+      // While an attempt is in flight, refused hedges are repeated at doubling intervals.
+      delay = delay.plusNanos(scheduler.nanoTime() - startNanos);
+    }
     if (permanentFailure == null
         && !sender.isClosed()
         && delay.toNanos() + minAttemptNanos < getRemainingNanos()) {
-      if (failure.getCode() == ErrorCode.OVERLOADED && failureCount % nodeCount != 0) {
+      // A quick refusal is not worth a new connection. A long queue may be this node's alone.
+      if (failure.getCode() == ErrorCode.OVERLOADED
+          && attemptNanos < MAX_OVERLOAD_DELAY.toNanos()
+          && failureCount % nodeCount != 0) {
         nextNode = node;
       }
       scheduleAttempt(delay);

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
 final class NettyChannel implements RpcChannel {
+  private static final long TICK_NANOS = Duration.ofMillis(TimeoutTicker.TICK_MILLIS).toNanos();
   private static final long HANDSHAKE_TIMEOUT_TICKS =
       RpcServer.HANDSHAKE_TIMEOUT.toMillis() / TimeoutTicker.TICK_MILLIS;
 
@@ -54,7 +55,8 @@ final class NettyChannel implements RpcChannel {
   private final HostAndPort address;
   private final String token;
   private final @Nullable SslContext tls;
-  private final long heartbeatTimeoutTicks;
+  private final AdaptiveTimeout heartbeatTimeout;
+  private final boolean control;
 
   private @Nullable Connection connection;
   private boolean unresponsive;
@@ -82,14 +84,19 @@ final class NettyChannel implements RpcChannel {
       HostAndPort address,
       String token,
       @Nullable SslContext tls,
-      Duration heartbeatTimeout) {
+      Duration minHeartbeatTimeout,
+      boolean control) {
     this.loop = loop;
     this.ticker = eventLoops.getTicker(loop);
     this.address = address;
     this.token = token;
     this.tls = tls;
-    this.heartbeatTimeoutTicks =
-        Math.max(4, heartbeatTimeout.toMillis() / TimeoutTicker.TICK_MILLIS);
+    this.heartbeatTimeout = new AdaptiveTimeout(minHeartbeatTimeout, System.nanoTime());
+    this.control = control;
+  }
+
+  private long getHeartbeatTimeoutTicks() {
+    return Math.max(4, heartbeatTimeout.getTimeoutNanos(System.nanoTime()) / TICK_NANOS);
   }
 
   @Override
@@ -157,6 +164,9 @@ final class NettyChannel implements RpcChannel {
     private boolean tickScheduled;
     private long silentTicks;
 
+    /** Constant during one silence, so that a ping always precedes the timeout. */
+    private long heartbeatTimeoutTicks = getHeartbeatTimeoutTicks();
+
     /** No later than the earliest deadline in {@code calls}. */
     private long nextExpiryCheckNanos;
 
@@ -193,7 +203,11 @@ final class NettyChannel implements RpcChannel {
 
     private void sendHandshake() {
       var handshake =
-          Handshake.newBuilder().setWireVersion(FrameHeader.WIRE_VERSION).setToken(token).build();
+          Handshake.newBuilder()
+              .setWireVersion(FrameHeader.WIRE_VERSION)
+              .setToken(token)
+              .setControl(control)
+              .build();
       writer.writeFrame(FrameHeader.HANDSHAKE, 0, RpcMessage.of(handshake));
     }
 
@@ -241,7 +255,9 @@ final class NettyChannel implements RpcChannel {
       if (connection != this || (established && calls.isEmpty() && silentTicks == 0)) {
         return;
       }
-      silentTicks++;
+      if (silentTicks++ == 0) {
+        heartbeatTimeoutTicks = getHeartbeatTimeoutTicks();
+      }
       if (silentTicks > (established ? heartbeatTimeoutTicks : HANDSHAKE_TIMEOUT_TICKS)) {
         unresponsive = true;
         abort("no heartbeat for " + (silentTicks - 1) * TimeoutTicker.TICK_MILLIS + " ms");
@@ -326,7 +342,10 @@ final class NettyChannel implements RpcChannel {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-      silentTicks = 0;
+      if (silentTicks > 0) {
+        heartbeatTimeout.recordDelay(silentTicks * TICK_NANOS, System.nanoTime());
+        silentTicks = 0;
+      }
       super.channelRead(context, bytes);
     }
 

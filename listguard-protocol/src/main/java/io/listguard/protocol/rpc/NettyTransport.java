@@ -42,6 +42,14 @@ public final class NettyTransport implements RpcTransport {
 
   /** Opens a channel on {@code loop}, so that calls from that loop involve no other thread. */
   public RpcChannel openChannel(HostAndPort address, EventLoop loop) {
-    return new NettyChannel(eventLoops, loop, address, token, tls, heartbeatTimeout);
+    return new NettyChannel(
+        eventLoops, loop, address, token, tls, heartbeatTimeout, /* control= */ false);
+  }
+
+  @Override
+  public RpcChannel openControlChannel(HostAndPort address) {
+    EventLoop loop = eventLoops.getGroup().next();
+    return new NettyChannel(
+        eventLoops, loop, address, token, tls, heartbeatTimeout, /* control= */ true);
   }
 }

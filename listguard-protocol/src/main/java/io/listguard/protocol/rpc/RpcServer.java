@@ -61,7 +61,8 @@ public final class RpcServer implements AutoCloseable {
       Map<Integer, Route<?, ?>> routesByFrameType,
       RpcLimits limits,
       ChannelGroup connections,
-      AtomicLong inFlightBytes) {}
+      AtomicLong inFlightBytes,
+      EventLoops controlLoops) {}
 
   private final Channel listener;
   private final Context context;
@@ -96,11 +97,13 @@ public final class RpcServer implements AutoCloseable {
     private final EventLoops eventLoops;
     private final Authenticator authenticator;
     private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
+    private EventLoops controlLoops;
     private RpcLimits limits = RpcLimits.DEFAULTS;
     private @Nullable SslContext tls;
 
     private Builder(EventLoops eventLoops, Authenticator authenticator) {
       this.eventLoops = eventLoops;
+      this.controlLoops = eventLoops;
       this.authenticator = authenticator;
     }
 
@@ -115,6 +118,13 @@ public final class RpcServer implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setLimits(RpcLimits limits) {
       this.limits = limits;
+      return this;
+    }
+
+    /** Sets the loops that serve each {@link RpcTransport#openControlChannel} of an index node. */
+    @CanIgnoreReturnValue
+    public Builder setControlLoops(EventLoops controlLoops) {
+      this.controlLoops = controlLoops;
       return this;
     }
 
@@ -133,7 +143,8 @@ public final class RpcServer implements AutoCloseable {
               Map.copyOf(routes),
               limits,
               new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true),
-              new AtomicLong());
+              new AtomicLong(),
+              controlLoops);
       Channel listener =
           eventLoops.openListener(
               address,

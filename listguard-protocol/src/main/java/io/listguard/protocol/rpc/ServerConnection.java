@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.Handshake;
 import io.listguard.protocol.wire.Principal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,9 +33,9 @@ final class ServerConnection extends FrameReader {
 
   private final RpcServer.Context server;
   private final Channel socket;
-  private final LargeReplyQueue largeReplies;
   private final FrameWriter writer;
   private final Future<?> handshakeTimeout;
+  private LargeReplyQueue largeReplies;
   private @Nullable Principal principal;
   private boolean limited;
   private int callCount;
@@ -149,12 +150,28 @@ final class ServerConnection extends FrameReader {
       principal = server.authenticator().authenticate(handshake.getToken());
       limited = !principal.getIndexNode();
       handshakeTimeout.cancel(false);
-      writer.writeFrame(FrameHeader.REPLY, header.callId(), RpcMessage.of(principal));
+      RpcMessage<Principal> reply = RpcMessage.of(principal);
+      Runnable sendReply = () -> writer.writeFrame(FrameHeader.REPLY, header.callId(), reply);
+      if (handshake.getControl() && principal.getIndexNode()) {
+        moveToControlLoop(sendReply);
+      } else {
+        sendReply.run();
+      }
     } catch (RequestException e) {
       writeFailure(header, e);
       writer.flush();
       socket.close();
     }
+  }
+
+  /** The caller sends nothing before the handshake's reply, so no call is in flight. */
+  private void moveToControlLoop(Runnable onMoved) {
+    EventLoop loop = server.controlLoops().getGroup().next();
+    largeReplies = server.controlLoops().getLargeReplyQueue(loop);
+    socket
+        .deregister()
+        .addListener(
+            deregistered -> loop.register(socket).addListener(registered -> onMoved.run()));
   }
 
   private void finishCall(

@@ -35,6 +35,7 @@ class RpcTest {
   private static final RpcLimits LIMITS = new RpcLimits(2, 100_000, 150_000, 2);
 
   private final EventLoops serverLoops = new EventLoops("server", 1);
+  private final EventLoops controlLoops = new EventLoops("control", 1);
   private final Set<String> handledRequests = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> release = new CompletableFuture<>();
   private RpcServer server;
@@ -45,6 +46,7 @@ class RpcTest {
     server =
         RpcServer.builder(serverLoops, RpcTest::authenticate)
             .setLimits(LIMITS)
+            .setControlLoops(controlLoops)
             .addService(RpcService.CLIENT, StringValue.parser(), this::handleRequest)
             .addService(RpcService.PEER, StringValue.parser(), this::handleRequest)
             .start(address);
@@ -55,6 +57,7 @@ class RpcTest {
   void stopServer() {
     release.complete(null);
     serverLoops.close();
+    controlLoops.close();
   }
 
   private static Principal authenticate(String token) {
@@ -202,6 +205,19 @@ class RpcTest {
     release.complete(null);
     awaitConnection(channel);
     assertThat(handledRequests).doesNotContain("never sent");
+  }
+
+  @Test
+  void controlChannelIsServedWhileTheOtherLoopsAreBlocked() {
+    RpcChannel control =
+        new NettyTransport(EventLoops.getShared(), "node", null, TIMEOUT)
+            .openControlChannel(address);
+    awaitConnection(control);
+    var blocking = sendText(openChannel("node"), "block event loop");
+    await().until(() -> handledRequests.contains("block event loop"));
+
+    assertThat(sendText(control, "ping").join()).isEqualTo("ping");
+    assertThat(blocking).isNotDone();
   }
 
   @Test

@@ -2,12 +2,14 @@ package io.listguard.server.replication;
 
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
+import io.listguard.protocol.rpc.AdaptiveTimeout;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,13 +24,17 @@ final class Peer {
   private final RpcChannel controlChannel;
   private final RpcChannel dataChannel;
 
+  // Only the ping in flight uses it.
+  private final AdaptiveTimeout pingTimeout;
+
   private volatile boolean pingInFlight;
   private volatile @Nullable NodeState state;
   private volatile String description = "not contacted yet";
 
-  Peer(int nodeId, RpcTransport transport, HostAndPort address) {
+  Peer(int nodeId, RpcTransport transport, HostAndPort address, Duration electionTimeout) {
     this.nodeId = nodeId;
-    this.controlChannel = transport.openChannel(address);
+    this.controlChannel = transport.openControlChannel(address);
+    this.pingTimeout = new AdaptiveTimeout(electionTimeout, System.nanoTime());
     this.dataChannel = transport.openChannel(address);
   }
 
@@ -49,12 +55,20 @@ final class Peer {
   }
 
   /** Sends a ping unless one is in flight. One thread calls it. */
-  void refreshState(Supplier<CompletableFuture<NodeState>> ping) {
+  void refreshState(Function<Duration, CompletableFuture<NodeState>> ping) {
     if (!pingInFlight) {
       pingInFlight = true;
+      long startNanos = System.nanoTime();
       Futures.addCallback(
-          ping.get(),
-          reply -> recordPing(reply, "reachable"),
+          ping.apply(Duration.ofNanos(pingTimeout.getTimeoutNanos(startNanos))),
+          reply -> {
+            // The first reply after an outage includes the rest of that outage.
+            if (state != null) {
+              long nowNanos = System.nanoTime();
+              pingTimeout.recordDelay(nowNanos - startNanos, nowNanos);
+            }
+            recordPing(reply, "reachable");
+          },
           failure -> recordPing(null, "unreachable: " + Futures.unwrap(failure).getMessage()));
     }
   }

@@ -150,12 +150,12 @@ final class Peers implements AutoCloseable {
     addresses.forEach(
         (nodeId, address) ->
             peersById
-                .computeIfAbsent(nodeId, id -> new Peer(id, transport, address))
-                .refreshState(() -> sendPing(nodeId)));
+                .computeIfAbsent(nodeId, id -> new Peer(id, transport, address, electionTimeout))
+                .refreshState(timeout -> sendPing(nodeId, timeout)));
   }
 
-  private CompletableFuture<NodeState> sendPing(int nodeId) {
-    return call(nodeId, newRequest(RaftRequest.Type.PING, 0), electionTimeout)
+  private CompletableFuture<NodeState> sendPing(int nodeId, Duration timeout) {
+    return call(nodeId, newRequest(RaftRequest.Type.PING, 0), timeout)
         .thenApply(
             reply -> {
               if (reply.hasTopology()) {

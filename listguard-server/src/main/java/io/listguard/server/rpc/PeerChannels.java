@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerChannels implements PeerTransport {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
   /**
@@ -58,6 +59,17 @@ public final class PeerChannels implements PeerTransport {
     this.addresses = addresses;
     this.sequencerTerm = sequencerTerm;
     this.failureDetector = failureDetector;
+  }
+
+  /** From now on, fails the calls in flight to each node that the failure detector reports. */
+  public void monitorFailures() {
+    channels.forEach(
+        (route, channel) -> {
+          if (isNodeDown(route.nodeId) && channels.remove(route, channel)) {
+            channel.close();
+          }
+        });
+    scheduler.scheduleSignal(FAILURE_CHECK_INTERVAL, this::monitorFailures);
   }
 
   @Override

@@ -15,27 +15,24 @@ final class LeaderCall {
   static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
 
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration INITIAL_DELAY = Duration.ofMillis(2);
-  private static final Duration MAX_DELAY = Duration.ofMillis(30);
 
   private final Scheduler scheduler;
-  private final String groupName;
+  private final RetryQueue retries;
   private final boolean idempotent;
   private final Supplier<CompletableFuture<PeerResponse>> attempt;
-  private final long startNanos;
-  private int retryCount;
+  private final long deadlineNanos;
   private boolean maybeApplied;
 
   private LeaderCall(
       Scheduler scheduler,
-      String groupName,
+      RetryQueue retries,
       boolean idempotent,
       Supplier<CompletableFuture<PeerResponse>> attempt) {
     this.scheduler = scheduler;
-    this.groupName = groupName;
+    this.retries = retries;
     this.idempotent = idempotent;
     this.attempt = attempt;
-    this.startNanos = scheduler.nanoTime();
+    this.deadlineNanos = scheduler.nanoTime() + RETRY_TIMEOUT.toNanos();
   }
 
   /**
@@ -44,17 +41,17 @@ final class LeaderCall {
    */
   static CompletableFuture<PeerResponse> run(
       Scheduler scheduler,
-      String groupName,
+      RetryQueue retries,
       boolean idempotent,
       Supplier<CompletableFuture<PeerResponse>> attempt) {
-    return new LeaderCall(scheduler, groupName, idempotent, attempt).send();
+    return new LeaderCall(scheduler, retries, idempotent, attempt).send();
   }
 
   /** Runs a request that changes nothing, and so has no unknown outcome. */
   static CompletableFuture<PeerResponse> read(
-      Scheduler scheduler, String groupName, Supplier<CompletableFuture<PeerResponse>> attempt) {
+      Scheduler scheduler, RetryQueue retries, Supplier<CompletableFuture<PeerResponse>> attempt) {
     return Futures.recover(
-        run(scheduler, groupName, /* idempotent= */ true, attempt),
+        run(scheduler, retries, /* idempotent= */ true, attempt),
         RequestException.class,
         failure -> {
           throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
@@ -64,10 +61,11 @@ final class LeaderCall {
   }
 
   /** Throws the exception that a response stands for, if any. */
-  static PeerResponse checkResponse(PeerResponse response) {
+  static PeerResponse checkResponse(PeerResponse response, RetryQueue retries) {
     if (response.hasFailure()) {
       throw new RequestException(response.getFailure());
     }
+    retries.recordAnswer();
     if (response.hasConflict()) {
       throw new ConflictException(response.getConflict());
     }
@@ -83,11 +81,10 @@ final class LeaderCall {
     maybeApplied |= unknown;
     String message = failure.getFailure().getMessage();
     if (failure.getCode() == ErrorCode.UNAVAILABLE || (unknown && idempotent)) {
-      if (scheduler.nanoTime() - startNanos < RETRY_TIMEOUT.toNanos()) {
-        return Futures.backOff(scheduler, retryCount++, INITIAL_DELAY, MAX_DELAY)
-            .thenCompose(unused -> send());
+      if (scheduler.nanoTime() - deadlineNanos < 0) {
+        return retries.awaitRetry(deadlineNanos).thenCompose(unused -> send());
       }
-      message = "No quorum or no leader for " + groupName + " (" + message + ")";
+      message = "No quorum or no leader for " + retries.getGroupName() + " (" + message + ")";
     }
     throw new RequestException(
         maybeApplied ? ErrorCode.OUTCOME_UNKNOWN : failure.getCode(), message);

@@ -10,7 +10,7 @@ import io.listguard.server.transaction.proto.SlotUpdate;
 import io.listguard.server.transaction.proto.TransactionId;
 import io.listguard.server.transaction.proto.Update;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +42,7 @@ final class LockTable {
     /** The number of prepared updates of this shard, by transaction. */
     final Map<TransactionId, Integer> holders = new LinkedHashMap<>();
 
-    final Set<String> names = new HashSet<>();
+    final Map<String, TransactionId> names = new HashMap<>();
     @Nullable TransactionId exclusiveHolder;
   }
 
@@ -79,7 +79,7 @@ final class LockTable {
         throw new ConflictException("A directory is locked");
       }
       for (SlotUpdate slot : shard.getSlotsList()) {
-        if (locks.names.contains(slot.getName())) {
+        if (locks.names.containsKey(slot.getName())) {
           throw new ConflictException("A name is locked");
         }
       }
@@ -109,7 +109,7 @@ final class LockTable {
     for (ShardUpdate shard : prepare.getUpdate().getShardsList()) {
       ShardLocks locks = shards.computeIfAbsent(shard.getDirectoryId(), unused -> new ShardLocks());
       locks.holders.merge(id, 1, Integer::sum);
-      shard.getSlotsList().forEach(slot -> locks.names.add(slot.getName()));
+      shard.getSlotsList().forEach(slot -> locks.names.put(slot.getName(), id));
       if (isExclusive(shard)) {
         locks.exclusiveHolder = id;
       }
@@ -158,11 +158,21 @@ final class LockTable {
       return List.of();
     }
     synchronized (this) {
-      boolean affected =
-          !query.hasGet()
-              || locks.exclusiveHolder != null
-              || query.getGet().getNamesList().stream().anyMatch(locks.names::contains);
-      return affected ? List.copyOf(locks.holders.keySet()) : List.of();
+      if (!query.hasGet()) {
+        return List.copyOf(locks.holders.keySet());
+      }
+      // Each holder costs the reader a request to the sequencer, and a shard can have hundreds.
+      Set<TransactionId> holders = new LinkedHashSet<>();
+      if (locks.exclusiveHolder != null) {
+        holders.add(locks.exclusiveHolder);
+      }
+      for (String name : query.getGet().getNamesList()) {
+        TransactionId holder = locks.names.get(name);
+        if (holder != null) {
+          holders.add(holder);
+        }
+      }
+      return List.copyOf(holders);
     }
   }
 

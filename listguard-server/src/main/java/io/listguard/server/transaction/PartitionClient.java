@@ -7,16 +7,18 @@ import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.PeerRequest;
 import io.listguard.server.transaction.proto.PeerResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Sends requests to the partition leaders that the term registry names. */
 final class PartitionClient {
-  private static final String GROUP_NAME = "a partition";
 
   private final Scheduler scheduler;
   private final TransactionConfig config;
   private final PeerTransport transport;
   private final TimestampSource timestamps;
+  private final List<RetryQueue> retryQueues;
 
   PartitionClient(
       Scheduler scheduler,
@@ -27,6 +29,10 @@ final class PartitionClient {
     this.config = config;
     this.transport = transport;
     this.timestamps = timestamps;
+    this.retryQueues =
+        Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
+            .limit(config.partitionCount())
+            .toList();
   }
 
   int getNodeId() {
@@ -45,7 +51,7 @@ final class PartitionClient {
           "timestamp " + timestamp + " is later than any that this node has taken");
     }
     request.setReadTimestamp(timestamp);
-    return LeaderCall.read(scheduler, GROUP_NAME, () -> send(partition, request));
+    return LeaderCall.read(scheduler, retryQueues.get(partition), () -> send(partition, request));
   }
 
   /**
@@ -55,7 +61,7 @@ final class PartitionClient {
   CompletableFuture<PeerResponse> write(int partition, PartitionRequest.Builder request) {
     return LeaderCall.run(
         scheduler,
-        GROUP_NAME,
+        retryQueues.get(partition),
         /* idempotent= */ request.hasResolve(),
         () -> send(partition, request));
   }
@@ -73,6 +79,6 @@ final class PartitionClient {
             .build();
     return transport
         .call(term.getNodeId(), envelope, LeaderCall.ATTEMPT_TIMEOUT)
-        .thenApply(LeaderCall::checkResponse);
+        .thenApply(response -> LeaderCall.checkResponse(response, retryQueues.get(partition)));
   }
 }

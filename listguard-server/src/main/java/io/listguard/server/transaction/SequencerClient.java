@@ -17,17 +17,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends requests to the sequencer's leader, which it finds by trying each node in turn. */
 final class SequencerClient {
-  private static final String GROUP_NAME = "the sequencer";
 
   private final Scheduler scheduler;
   private final TransactionConfig config;
   private final PeerTransport transport;
+  private final RetryQueue retries;
   private final AtomicInteger leaderIndex = new AtomicInteger();
 
   SequencerClient(Scheduler scheduler, TransactionConfig config, PeerTransport transport) {
     this.scheduler = scheduler;
     this.config = config;
     this.transport = transport;
+    this.retries = new RetryQueue(scheduler, "the sequencer");
   }
 
   CompletableFuture<TimestampGrant> requestTimestamp(long latestTimestamp) {
@@ -64,11 +65,11 @@ final class SequencerClient {
   }
 
   private CompletableFuture<PeerResponse> read(SequencerRequest.Builder request) {
-    return LeaderCall.read(scheduler, GROUP_NAME, () -> send(request));
+    return LeaderCall.read(scheduler, retries, () -> send(request));
   }
 
   private CompletableFuture<PeerResponse> write(SequencerRequest.Builder request) {
-    return LeaderCall.run(scheduler, GROUP_NAME, /* idempotent= */ true, () -> send(request));
+    return LeaderCall.run(scheduler, retries, /* idempotent= */ true, () -> send(request));
   }
 
   private CompletableFuture<PeerResponse> send(SequencerRequest.Builder request) {
@@ -82,7 +83,7 @@ final class SequencerClient {
     return transport
         .call(
             nodeIds.get(Math.floorMod(index, nodeIds.size())), envelope, LeaderCall.ATTEMPT_TIMEOUT)
-        .thenApply(LeaderCall::checkResponse)
+        .thenApply(response -> LeaderCall.checkResponse(response, retries))
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {

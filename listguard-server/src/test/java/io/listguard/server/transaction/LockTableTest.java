@@ -3,6 +3,7 @@ package io.listguard.server.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.ShardQuery;
 import io.listguard.server.transaction.proto.TransactionId;
 import org.junit.jupiter.api.Test;
 
@@ -19,5 +20,31 @@ final class LockTableTest {
     assertThat(locks.findAbandoned(0, nodeId -> nodeId == 1)).isEmpty();
     assertThat(locks.findAbandoned(0, nodeId -> nodeId == 0)).containsExactly(known);
     assertThat(locks.findAbandoned(1_000_001, nodeId -> false)).containsExactly(unknown, known);
+  }
+
+  @Test
+  void readOfANameDependsOnlyOnItsHolderAndTheExclusiveHolder() {
+    var locks = new LockTable();
+    TransactionId holder = lockName(locks, "read", 0);
+    TransactionId other = lockName(locks, "other", 0);
+    TransactionId split = lockName(locks, "moved", 2);
+    var query = ShardQuery.newBuilder();
+    assertThat(locks.findHolders(query.build())).containsExactly(holder, other, split);
+
+    query.getGetBuilder().addNames("read");
+    assertThat(locks.findHolders(query.build())).containsExactly(split, holder);
+  }
+
+  private static TransactionId lockName(LockTable locks, String name, int splitInto) {
+    var id = TransactionId.newBuilder().setRandom(name.hashCode()).build();
+    var prepare = Prepare.newBuilder().setTransactionId(id);
+    prepare
+        .getUpdateBuilder()
+        .addShardsBuilder()
+        .setSplitInto(splitInto)
+        .addSlotsBuilder()
+        .setName(name);
+    locks.lock(prepare.build(), 0);
+    return id;
   }
 }
