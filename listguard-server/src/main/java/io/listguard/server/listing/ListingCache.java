@@ -79,6 +79,10 @@ final class ListingCache {
         : refreshes.joinRead(key, timestamp, latest -> refreshSnapshot(key, latest));
   }
 
+  boolean hasSnapshot(long directoryId, boolean includeEtags) {
+    return snapshots.asMap().containsKey(new Key(directoryId, includeEtags));
+  }
+
   /** Returns the listing at exactly {@code timestamp}, if the cache has it. */
   Optional<EncodedListing> findListing(long directoryId, boolean includeEtags, long timestamp) {
     return Optional.ofNullable(snapshots.getIfPresent(new Key(directoryId, includeEtags)))

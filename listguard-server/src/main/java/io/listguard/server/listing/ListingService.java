@@ -1,5 +1,6 @@
 package io.listguard.server.listing;
 
+import com.google.common.cache.Cache;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
@@ -14,6 +15,7 @@ import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.transaction.Index;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +32,11 @@ public final class ListingService {
 
   private static final int MAX_CACHED_DIGEST_COUNT = 65_536;
 
+  /** A buffered entry takes about 200 bytes of heap. */
+  private static final int MAX_SUSPENDED_ENTRY_COUNT = 400_000;
+
+  private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
+
   private record SnapshotQuery(PageQuery query, long timestamp) {}
 
   private final Scheduler scheduler;
@@ -42,6 +49,9 @@ public final class ListingService {
   private final SharedReads<PageQuery, Page> firstPages;
   private final SharedReads<SnapshotQuery, Page> nextPages;
 
+  /** Traversals by the query of their next page. Its request removes one before it resumes it. */
+  private final Cache<SnapshotQuery, TreeWalk> suspendedWalks;
+
   public ListingService(Scheduler scheduler, NamespaceService namespace, ListingConfig config) {
     this.scheduler = scheduler;
     this.config = config;
@@ -53,6 +63,12 @@ public final class ListingService {
     tokens = new ContinuationTokens(index, config);
     firstPages = new SharedReads<>(index);
     nextPages = new SharedReads<>(index);
+    suspendedWalks =
+        PagingCaches.createCache(
+            scheduler,
+            MAX_SUSPENDED_ENTRY_COUNT,
+            MAX_SUSPENSION,
+            TreeWalk::estimateBufferedEntryCount);
   }
 
   public CompletableFuture<RpcMessage<ListResponse>> list(ListRequest request) {
@@ -113,14 +129,21 @@ public final class ListingService {
         .thenCompose(
             location -> {
               if (location instanceof Location.Directory found
-                  && query.selectsAllChildren()
-                  && query.maxEntryCount() >= MIN_CACHED_LIMIT) {
+                  && shouldUseCache(query, found.directory().getId())) {
                 return readThroughCache(query, found.directory().getId(), timestamp);
               }
               return location instanceof Location.File || location instanceof Location.Absent
                   ? readLocation(query, location, timestamp)
                   : readSharedPage(query, timestamp);
             });
+  }
+
+  /** A caller that pages by key, as ListObjects v1 does, finds the snapshot of its first page. */
+  private boolean shouldUseCache(PageQuery query, long directoryId) {
+    return query.maxEntryCount() >= MIN_CACHED_LIMIT
+        && !query.recursive()
+        && query.namePrefix().isEmpty()
+        && (query.startAfter().isEmpty() || cache.hasSnapshot(directoryId, query.includeEtags()));
   }
 
   private CompletableFuture<Page> readThroughCache(
@@ -178,7 +201,19 @@ public final class ListingService {
         return selectPage(query, cached.get(), timestamp);
       }
     }
-    return new TreeWalk(scheduler, reader, query, timestamp).readPage(location);
+    TreeWalk suspended = suspendedWalks.asMap().remove(new SnapshotQuery(query, timestamp));
+    TreeWalk walk =
+        suspended == null ? new TreeWalk(scheduler, reader, query, timestamp) : suspended;
+    return (suspended == null ? walk.readPage(location) : walk.readNextPage())
+        .thenApply(
+            page -> {
+              // Many callers read only a first page.
+              if (page.truncated() && !query.startAfter().isEmpty()) {
+                suspendedWalks.put(
+                    new SnapshotQuery(query.withStartAfter(page.getLastKey()), timestamp), walk);
+              }
+              return page;
+            });
   }
 
   private CompletableFuture<Page> selectPage(

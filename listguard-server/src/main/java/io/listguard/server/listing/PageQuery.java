@@ -17,6 +17,11 @@ record PageQuery(
     return !recursive && namePrefix.isEmpty() && startAfter.isEmpty();
   }
 
+  PageQuery withStartAfter(String key) {
+    return new PageQuery(
+        path, recursive, includeEtags, namePrefix, key, maxEntryCount, maxByteCount);
+  }
+
   boolean isPageFull(BlockWriter page) {
     return page.getEntryCount() >= maxEntryCount || page.getByteCount() >= maxByteCount;
   }

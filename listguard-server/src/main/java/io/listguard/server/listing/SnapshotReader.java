@@ -1,8 +1,6 @@
 package io.listguard.server.listing;
 
-import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.Location;
@@ -24,21 +22,12 @@ final class SnapshotReader {
     this.scanner = scanner;
     directories = namespace.getIndex().getDirectories();
     mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys());
-    // Caffeine would keep the often-read directory of a finished listing and evict a new one.
     retained =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(config.maxMergedKeys() * 3L / 2)
-            .weigher((Key key, PathContents.Merged merged) -> merged.children().size() + 4)
-            .expireAfterWrite(config.historyRetention())
-            .ticker(
-                new Ticker() {
-                  @Override
-                  public long read() {
-                    return scheduler.nanoTime();
-                  }
-                })
-            .build();
+        PagingCaches.createCache(
+            scheduler,
+            config.maxMergedKeys() * 3L / 2,
+            config.historyRetention(),
+            merged -> merged.children().size());
   }
 
   /** {@code location} is that of {@code path} at {@code timestamp}. */

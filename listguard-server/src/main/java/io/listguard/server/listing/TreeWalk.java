@@ -24,8 +24,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads one page by a depth-first traversal at one timestamp. A directory's key ends in a slash, so
- * visiting each directory's children in key order gives the order of the whole tree's keys.
+ * Reads successive pages by a depth-first traversal at one timestamp. A directory's key ends in a
+ * slash, so visiting each directory's children in key order gives the order of the whole tree's
+ * keys.
  */
 final class TreeWalk {
   /** A page that takes longer ends early, well before a client's request times out. */
@@ -33,13 +34,15 @@ final class TreeWalk {
 
   private static final int MAX_PREFETCHED_DIRECTORIES = 16;
   private static final int MAX_SMALL_ENTRY_COUNT = 2048;
+  private static final int MAX_READ_AHEAD_ENTRY_COUNT = 8192;
 
   private final Scheduler scheduler;
   private final SnapshotReader reader;
   private final PageQuery query;
   private final long timestamp;
-  private final BlockWriter writer;
   private final Deque<Frame> stack = new ArrayDeque<>();
+  private BlockWriter writer;
+  private long previousPagesEntryCount;
   private long deadlineNanos;
   private boolean truncated;
 
@@ -66,6 +69,31 @@ final class TreeWalk {
       return CompletableFuture.completedFuture(Page.ofFile(query, file.entry(), timestamp));
     }
     stack.push(root);
+    return fillPage();
+  }
+
+  /** Continues after a truncated page. Calls must not overlap. */
+  CompletableFuture<Page> readNextPage() {
+    previousPagesEntryCount += writer.getEntryCount();
+    writer = new BlockWriter(query.includeEtags());
+    truncated = false;
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(unused -> fillPage(), scheduler);
+  }
+
+  /** Estimates the number of entries that this traversal keeps in memory between two pages. */
+  int estimateBufferedEntryCount() {
+    return Ints.saturatedCast(
+        writer.getEntryCount()
+            + stack.stream()
+                .mapToLong(
+                    frame ->
+                        frame.batch.size()
+                            + (long) frame.subdirectories.size() * MAX_SMALL_ENTRY_COUNT)
+                .sum());
+  }
+
+  private CompletableFuture<Page> fillPage() {
     return Futures.repeatWhile(this::visitBufferedChildren)
         .thenApply(unused -> Page.ofDirectory(writer.buildListing(), timestamp, truncated));
   }
@@ -120,9 +148,16 @@ final class TreeWalk {
         new BlockEntry(key, entry.length(), entry.modificationTimeMillis(), entry.etag()));
   }
 
-  /** Counts one entry past the page, which shows whether the page is the last. */
-  private int getNeededEntryCount() {
-    return Ints.saturatedCast(query.maxEntryCount() - writer.getEntryCount() + 1);
+  /**
+   * Returns how many entries to request from the index. One past the page shows whether it is the
+   * last. A scan is complete only up to the shard that ends first, so half as many again usually
+   * save a second round. The read-ahead is at most what the caller has already consumed.
+   */
+  private int getScanLimit() {
+    long neededCount = query.maxEntryCount() - writer.getEntryCount() + 1;
+    return Ints.saturatedCast(
+        Math.max(
+            neededCount * 3 / 2, Math.min(previousPagesEntryCount, MAX_READ_AHEAD_ENTRY_COUNT)));
   }
 
   private static Location locateSubdirectory(Location parent, String name, Entry entry) {
@@ -166,8 +201,7 @@ final class TreeWalk {
 
     CompletableFuture<Frame> openLocation(Location pathLocation) {
       return reader
-          .openPath(
-              path, pathLocation, range, query.includeEtags(), timestamp, getNeededEntryCount())
+          .openPath(path, pathLocation, range, query.includeEtags(), timestamp, getScanLimit())
           .thenApply(this::acceptContents);
     }
 
@@ -187,7 +221,7 @@ final class TreeWalk {
     }
 
     CompletableFuture<Void> readNextBatch(IndexScanner.Scan scan) {
-      return scan.readNextBatch(getNeededEntryCount())
+      return scan.readNextBatch(getScanLimit())
           .thenRun(
               () -> {
                 batch = scan.getBatch();
@@ -201,8 +235,9 @@ final class TreeWalk {
      * lets one more be opened ahead, so large ones are rarely read for a page that omits them.
      */
     CompletableFuture<Frame> enterSubdirectory() {
-      boolean small = writer.getEntryCount() - entryCountAtLastDescent <= MAX_SMALL_ENTRY_COUNT;
-      entryCountAtLastDescent = writer.getEntryCount();
+      long entryCount = previousPagesEntryCount + writer.getEntryCount();
+      boolean small = entryCount - entryCountAtLastDescent <= MAX_SMALL_ENTRY_COUNT;
+      entryCountAtLastDescent = entryCount;
       prefetchCount = small ? Math.min(prefetchCount + 1, MAX_PREFETCHED_DIRECTORIES) : 1;
       prefetchIndex = Math.max(prefetchIndex, nextIndex++);
       while (subdirectories.size() < prefetchCount && prefetchIndex < batch.size()) {

@@ -172,6 +172,31 @@ class ListingServiceTest {
   }
 
   @Test
+  void laterPagesOfAScanAreReadAheadAndMayBeRepeated() {
+    writeFiles(0, 5000, "staged");
+    electLeader(fixture.cluster.getGroups(), 1);
+    request.setRecursive(true).setLimit(100);
+    List<String> names = new ArrayList<>();
+    int scanningPageCount = 0;
+    for (int page = 0; page < 50; page++) {
+      long scanCount = fixture.cluster.getShardScanCount();
+      RpcMessage<ListResponse> reply = listOnNode(0);
+      scanningPageCount += fixture.cluster.getShardScanCount() > scanCount ? 1 : 0;
+      if (page == 48) {
+        assertThat(decodeEntries(listOnNode(0))).isEqualTo(decodeEntries(reply));
+      }
+      decodeEntries(reply).forEach(entry -> names.add(entry.name()));
+      request.setContinuationToken(reply.message().getContinuationToken());
+      fixture.deletePath("/d/" + formatName(4999 - 100 * page));
+    }
+
+    assertThat(request.getContinuationToken()).isEmpty();
+    assertThat(names)
+        .isEqualTo(IntStream.range(0, 5000).mapToObj(ListingServiceTest::formatName).toList());
+    assertThat(scanningPageCount).isBetween(1, 10);
+  }
+
+  @Test
   void abandonedTokenExpires() {
     writeFiles(0, 3, "staged");
     request.setContinuationToken(
