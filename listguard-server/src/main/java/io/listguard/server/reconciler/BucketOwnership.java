@@ -47,7 +47,7 @@ final class BucketOwnership {
   private volatile boolean confirmed;
   private volatile boolean checkedSinceStart;
   private volatile Optional<Failure> conflict = Optional.empty();
-  private volatile long listedNanos;
+  private volatile long verifiedNanos;
 
   BucketOwnership(ReconcilerContext context) {
     this.context = context;
@@ -60,6 +60,15 @@ final class BucketOwnership {
 
   boolean isConfirmed() {
     return confirmed && conflict.isEmpty();
+  }
+
+  /**
+   * Returns whether work may start. A node that was paused or could not reach the store may have
+   * missed a takeover.
+   */
+  boolean isRecentlyVerified() {
+    return isConfirmed()
+        && context.scheduler().nanoTime() - verifiedNanos < getVerificationLifetime().toNanos();
   }
 
   /** Returns why this cluster must neither serve the namespace nor change the bucket. */
@@ -95,6 +104,10 @@ final class BucketOwnership {
         .thenCompose(keys -> readRows().thenAccept(rows -> requireAcquirable(keys, rows.keySet())));
   }
 
+  private Duration getVerificationLifetime() {
+    return getCheckInterval().plus(context.config().getRequestWindow());
+  }
+
   private Duration getCheckInterval() {
     return context.config().leaseDuration().dividedBy(2);
   }
@@ -102,18 +115,18 @@ final class BucketOwnership {
   /** Acquires the ownership, or checks that it has not been taken over. Calls must not overlap. */
   CompletableFuture<Void> refreshState() {
     long now = context.scheduler().nanoTime();
-    if (confirmed && now - listedNanos < getCheckInterval().toNanos()) {
+    if (confirmed && now - verifiedNanos < getCheckInterval().toNanos()) {
       return completedFuture(null);
     }
     return listOwnerKeys()
         .thenCompose(
             keys -> {
-              listedNanos = now;
               if (!keys.contains(objectKey)) {
                 requireNoOtherOwner(keys);
               } else if (confirmed) {
                 conflict = Optional.empty();
               }
+              verifiedNanos = now;
               return confirmed ? completedFuture(null) : confirmOwnership(keys);
             });
   }
@@ -160,11 +173,11 @@ final class BucketOwnership {
   /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
   CompletableFuture<Takeover> beginRestore(String backupId) {
     ReconcilerConfig config = context.config();
-    // The owner sees the takeover at its first check after the lag. Its last claims then settle.
+    // No verification by the owner succeeds after the lag. The last one expires, and claims settle.
     Duration delay =
         config
             .lagBound()
-            .plus(getCheckInterval())
+            .plus(getVerificationLifetime())
             .plus(config.getScanInterval())
             .plus(config.getRequestWindow())
             .plus(config.getSettleTime());

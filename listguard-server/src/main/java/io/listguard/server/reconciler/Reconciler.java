@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.math.IntMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
@@ -138,19 +139,33 @@ public final class Reconciler implements AutoCloseable {
             context,
             context.schema().getPartitions(),
             this::isDriver,
-            Map.of(
-                WorkQueue.HOLDS, importer::runImports,
-                WorkQueue.IMPORTS, importer::runImports,
-                WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
-                WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted));
+            requireOwnership(
+                Map.of(
+                    WorkQueue.HOLDS, importer::runImports,
+                    WorkQueue.IMPORTS, importer::runImports,
+                    WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
+                    WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted)));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
     runPeriodically(shortInterval, ownership::refreshState);
     runPeriodically(shortInterval, directoryScanner::startScans);
-    startStaggeredScans(fileHandlers);
+    startStaggeredScans(requireOwnership(fileHandlers));
     int sweepingPartition = context.index().getPartitionCount() - 1;
     runPeriodically(
         config.leaseDuration().dividedBy(2),
-        () -> isDriver(sweepingPartition) ? staging.sweepAbandoned() : completedFuture(null));
+        () ->
+            isDriver(sweepingPartition) && ownership.isRecentlyVerified()
+                ? staging.sweepAbandoned()
+                : completedFuture(null));
+  }
+
+  /** Only the handlers pause, so that the scans still measure the backlog during a store outage. */
+  private Map<WorkQueue, WorkScanner.Handler> requireOwnership(
+      Map<WorkQueue, WorkScanner.Handler> handlers) {
+    return Maps.transformValues(
+        handlers,
+        handler ->
+            rows ->
+                ownership.isRecentlyVerified() ? handler.handleRows(rows) : completedFuture(null));
   }
 
   /** Spreads the lanes over the scan interval, so that their work does not start in one burst. */

@@ -2,10 +2,12 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,10 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   final TestBucket bucket;
   SimulatedCluster<Services> cluster;
+
+  /** The incarnation of the cluster whose store requests fail, or 0. */
+  long disconnectedIncarnation;
+
   private final Settings settings;
   private final int splitThreshold;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
@@ -86,8 +93,17 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   private Services createServices(
       Scheduler scheduler, TransactionService transactions, ReconcilerConfig config) {
-    ObjectStore store =
-        new RetryingObjectStore(bucket.connect(scheduler), scheduler, Duration.ofSeconds(5));
+    ObjectStore connection = bucket.connect(scheduler);
+    ObjectStore interruptible =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                config.incarnation() == disconnectedIncarnation
+                    ? CompletableFuture.failedFuture(
+                        new ObjectStoreException(
+                            ObjectStoreException.Kind.THROTTLED, "Disconnected"))
+                    : TestBucket.invokeStore(connection, method, arguments));
+    ObjectStore store = new RetryingObjectStore(interruptible, scheduler, Duration.ofSeconds(5));
     var listener = new ReconcilerListener(scheduler, transactions.getIndex(), config);
     var namespace = new NamespaceService(scheduler, transactions.getIndex(), store, listener);
     var reconciler = new Reconciler(listener, namespace, store, transactions::isLeader, metrics);

@@ -246,6 +246,24 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  void anOldClusterThatMissedTheTakeoverDeletesNothingWhenItReachesTheStoreAgain()
+      throws IOException {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(3));
+    fixture.putFile("/file", "content");
+    Path file = writeBackup("backup");
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    fixture.deletePath("/file");
+    fixture.startEmptyCluster(2);
+    restoreBackup(file);
+
+    fixture.disconnectedIncarnation = 0;
+    fixture.world.runFor(LAST_REQUEST_DELAY);
+
+    fixture.assertConvergesTo(Map.of("file", "content"));
+  }
+
+  @Test
   void aBackupThatOutlastsTheHistoryRetentionIsOneSnapshot() throws IOException {
     fixture =
         new ReconcilerFixture(
