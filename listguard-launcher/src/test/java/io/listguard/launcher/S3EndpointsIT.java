@@ -155,6 +155,18 @@ class S3EndpointsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {STORE, GATEWAY})
+  void aKeyThatXmlCannotHoldIsNeverListedAsAnother(String endpoint) throws IOException {
+    String prefix = endpoint + "/control/";
+    try (S3Client s3 = connect(endpoint)) {
+      putText(s3, prefix + "\1", "text");
+      assertThat(listKeys(s3, prefix)).containsExactly(prefix + "\1");
+      assertThatThrownBy(() -> s3.listObjectsV2(list -> list.bucket(bucket).prefix(prefix)))
+          .hasMessageContaining("XML");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STORE, GATEWAY})
   void readsAndCopiesConditionally(String endpoint) throws IOException {
     String key = endpoint + "/read";
     try (S3Client s3 = connect(endpoint)) {

@@ -25,6 +25,9 @@ final class S3Errors {
   }
 
   static XmlBuilder describe(XmlBuilder xml, S3Exception error) {
-    return xml.add("Code", error.getCode().getWireName()).add("Message", error.getMessage());
+    return xml.add("Code", error.getCode().getWireName())
+        .add(
+            "Message",
+            XmlBuilder.INVALID_CHARACTERS.replaceFrom(String.valueOf(error.getMessage()), '?'));
   }
 }

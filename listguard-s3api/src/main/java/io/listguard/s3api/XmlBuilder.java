@@ -1,20 +1,45 @@
 package io.listguard.s3api;
 
-import com.google.common.xml.XmlEscapers;
+import com.google.common.base.CharMatcher;
+import com.google.common.escape.ArrayBasedCharEscaper;
+import com.google.common.escape.Escaper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a response document. Text is always escaped. */
 final class XmlBuilder {
+  /** The characters that XML 1.0 does not allow, even as references. */
+  static final CharMatcher INVALID_CHARACTERS =
+      CharMatcher.inRange('\0', '\u001f')
+          .and(CharMatcher.noneOf("\t\n\r"))
+          .or(CharMatcher.inRange('\ufffe', '\uffff'));
+
+  private static final Escaper ESCAPER = createEscaper();
+
   private final StringBuilder text =
       new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
   private final Deque<String> openElements = new ArrayDeque<>();
 
   XmlBuilder(String rootName) {
     open(rootName);
+  }
+
+  /**
+   * An invalid character becomes a reference, which fails the client's parser, so that the client
+   * can ask for URL encoding. Guava's XML escapers would replace it, and so name another key.
+   */
+  private static Escaper createEscaper() {
+    return new ArrayBasedCharEscaper(
+        Map.of('&', "&amp;", '<', "&lt;", '>', "&gt;", '"', "&quot;"), ' ', '\ufffd') {
+      @Override
+      protected char[] escapeUnsafe(char character) {
+        return ("&#" + (int) character + ";").toCharArray();
+      }
+    };
   }
 
   @CanIgnoreReturnValue
@@ -35,8 +60,7 @@ final class XmlBuilder {
   XmlBuilder add(String name, @Nullable Object value) {
     if (value != null) {
       open(name);
-      // Unlike the content escaper, this one protects CR from line-end normalization.
-      text.append(XmlEscapers.xmlAttributeEscaper().escape(value.toString()));
+      text.append(ESCAPER.escape(value.toString()));
       close();
     }
     return this;
