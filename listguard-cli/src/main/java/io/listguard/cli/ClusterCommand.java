@@ -5,6 +5,7 @@ import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "cluster",
@@ -22,7 +26,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       ClusterCommand.Start.class,
       ClusterCommand.Stop.class,
-      ClusterCommand.Configure.class
+      ClusterCommand.Configure.class,
+      ClusterCommand.ConfigureNode.class
     })
 final class ClusterCommand {
   private ClusterCommand() {}
@@ -44,18 +49,26 @@ final class ClusterCommand {
     int basePort = 7400;
 
     @Option(
-        names = "--max-lag",
-        paramLabel = "DURATION",
-        description = "Every lag of the simulator, and the index's lag bound (default: 90s).")
-    Duration maxLag = Duration.ofSeconds(90);
-
-    @Option(
         names = "--set",
         paramLabel = "KEY=VALUE",
         description = "Override a setting in all processes, or with index-0:KEY in one.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
-    final ClusterBuilder createBuilder(int storeNodeCount) {
+    final ClusterBuilder createBuilder() {
+      ClusterBuilder builder = LocalCluster.builder(directory).setBasePort(basePort);
+      overrides.forEach(builder::set);
+      return builder;
+    }
+  }
+
+  abstract static class NewClusterCommand extends SetupCommand {
+    @Option(
+        names = "--max-lag",
+        paramLabel = "DURATION",
+        description = "Every lag of the simulator, and the index's lag bound (default: 90s).")
+    Duration maxLag = Duration.ofSeconds(90);
+
+    final ClusterBuilder createClusterBuilder(int storeNodeCount) {
       if (storeNodeCount == 0) {
         // Secrets do not belong on a command line.
         overrides.computeIfAbsent(
@@ -63,10 +76,7 @@ final class ClusterCommand {
         overrides.computeIfAbsent(
             S3Config.SECRET_KEY.key(), key -> System.getenv("AWS_SECRET_ACCESS_KEY"));
       }
-      ClusterBuilder builder =
-          LocalCluster.builder(directory).setBasePort(basePort).setMaxLag(maxLag);
-      overrides.forEach(builder::set);
-      return builder;
+      return createBuilder().setMaxLag(maxLag);
     }
   }
 
@@ -77,7 +87,9 @@ final class ClusterCommand {
         "An existing cluster keeps its data and settings, apart from --set, and only its stopped processes start."
       },
       footer = "%nExample:%n  listguard cluster start --directory /tmp/cluster --max-lag 2s")
-  static final class Start extends SetupCommand {
+  static final class Start extends NewClusterCommand {
+    @Spec CommandSpec spec = CommandSpec.create();
+
     @Option(names = "--index-nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int indexNodeCount = 3;
 
@@ -89,8 +101,17 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+      if (LocalCluster.exists(directory)) {
+        spec.commandLine().getParseResult().matchedOptions().stream()
+            .map(OptionSpec::longestName)
+            .filter(name -> !name.equals("--directory") && !name.equals("--set"))
+            .forEach(
+                name ->
+                    System.err.println(
+                        "Ignoring " + name + ": the cluster exists, so only --set applies."));
+      }
       LocalCluster cluster =
-          createBuilder(storeNodeCount)
+          createClusterBuilder(storeNodeCount)
               .setIndexNodeCount(indexNodeCount)
               .setStoreNodeCount(storeNodeCount)
               .setGatewayCount(gatewayCount)
@@ -119,7 +140,7 @@ final class ClusterCommand {
       },
       footer =
           "%nExample:%n  listguard cluster configure --directory setup --index-hosts a,b,c --store-hosts d")
-  static final class Configure extends SetupCommand {
+  static final class Configure extends NewClusterCommand {
     @Option(
         names = "--index-hosts",
         required = true,
@@ -144,7 +165,12 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-      createBuilder(storeHosts.size())
+      if (storeHosts.isEmpty()) {
+        // Only the simulator's request duration follows --max-lag.
+        overrides.putIfAbsent(
+            NodeSettings.LONGEST_REQUEST.key(), NodeSettings.LONGEST_REQUEST.defaultText());
+      }
+      createClusterBuilder(storeHosts.size())
           .setHosts(ProcessRole.INDEX, indexHosts)
           .setHosts(ProcessRole.STORE, storeHosts)
           .setHosts(ProcessRole.GATEWAY, gatewayHosts)
@@ -162,6 +188,32 @@ final class ClusterCommand {
           process.getRole().getCommandName(),
           process.getName(),
           process.getSettingsFile().getFileName());
+    }
+  }
+
+  @Command(
+      name = "configure-node",
+      description = "Write the settings and TLS certificate of one more index node.",
+      footer = "%nExample:%n  listguard cluster configure-node --directory setup --host f")
+  static final class ConfigureNode extends SetupCommand {
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "HOST",
+        description = "The new node's host.")
+    String host = "";
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterProcess node = createBuilder().writeNodeFiles(host);
+      int nodeId = node.getSettings().get(NodeSettings.NODE_ID);
+      Configure.printInstruction(node, host);
+      System.out.println(
+          "Then run: listguard node add "
+              + nodeId
+              + " "
+              + node.getSettings().get(NodeSettings.PEERS).get(nodeId));
+      return 0;
     }
   }
 }

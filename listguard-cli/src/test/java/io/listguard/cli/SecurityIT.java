@@ -78,6 +78,7 @@ class SecurityIT {
         .setHosts(ProcessRole.GATEWAY, List.of("localhost"))
         .setStoreNodeCount(1)
         .set("cluster.partitions", "2")
+        .set("index-1", "node.client-address", "0.0.0.0:" + (ports.getBasePort() + 3))
         .addJvmOptions(ProcessRole.INDEX, "-Xmx128m", "-XX:TieredStopAtLevel=1")
         .writeHostFiles();
     cluster = LocalCluster.builder(directory).start();
@@ -101,7 +102,7 @@ class SecurityIT {
 
   private static ListGuardClient connectClient(String token, String nodeName) throws IOException {
     HostAndPort address =
-        cluster.getProcess(nodeName).getSettings().get(NodeSettings.CLIENT_ADDRESS);
+        NodeSettings.getAdvertisedAddress(cluster.getProcess(nodeName).getSettings());
     return ListGuardClient.builder()
         .environment(cluster.getEnvironment())
         .fixedEndpoints(address.toString())
@@ -297,6 +298,22 @@ class SecurityIT {
                 TlsSettings.createServerContext(
                     Settings.DEFAULTS, HostAndPort.fromString("0.0.0.0:1")))
         .hasMessageContaining("tls.certificate: missing");
+  }
+
+  @Test
+  void aNodeOnAWildcardAddressAdvertisesItsPeerHost() throws IOException {
+    List<String> expected =
+        List.of("localhost:" + ports.getBasePort(), "localhost:" + (ports.getBasePort() + 3));
+    Request request = createLookup("/").toBuilder().setEndpointsVersion(0).build();
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(sendRequest(adminToken, request).getEndpoints().getAddressesList())
+                    .containsExactlyInAnyOrderElementsOf(expected));
+    assertThat(cluster.getEnvironment())
+        .containsEntry("LISTGUARD_ENDPOINTS", String.join(",", expected));
+    assertThat(admin.exists("/")).isTrue();
   }
 
   @Test

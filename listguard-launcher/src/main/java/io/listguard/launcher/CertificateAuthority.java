@@ -2,8 +2,11 @@ package io.listguard.launcher;
 
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -11,6 +14,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -19,14 +24,18 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
-/** Issues the TLS certificates of a new cluster. */
+/** Issues the TLS certificates of a cluster. */
 final class CertificateAuthority {
   private static final X500Name ISSUER = new X500Name("CN=ListGuard cluster CA");
   private static final Duration VALIDITY = Duration.ofDays(3650);
@@ -34,10 +43,11 @@ final class CertificateAuthority {
   /** A certificate and its private key, in PEM form. */
   record Identity(String certificate, String privateKey) {}
 
-  private final KeyPair issuerKeys = generateKeys();
+  private final KeyPair issuerKeys;
   private final Identity identity;
 
   CertificateAuthority() throws IOException {
+    issuerKeys = generateKeys();
     identity =
         signCertificate(
             ISSUER,
@@ -46,13 +56,41 @@ final class CertificateAuthority {
             Extension.create(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
   }
 
+  /** Loads the files to which the identity of an earlier instance was written. */
+  CertificateAuthority(Path certificateFile, Path keyFile) throws IOException {
+    identity = new Identity(Files.readString(certificateFile), Files.readString(keyFile));
+    if (!(parsePem(identity.certificate()) instanceof X509CertificateHolder certificate
+        && parsePem(identity.privateKey()) instanceof PrivateKeyInfo key)) {
+      throw new IOException(
+          "Expected a PEM certificate in " + certificateFile + " and its key in " + keyFile);
+    }
+    var converter = new JcaPEMKeyConverter();
+    issuerKeys =
+        new KeyPair(
+            converter.getPublicKey(certificate.getSubjectPublicKeyInfo()),
+            converter.getPrivateKey(key));
+  }
+
+  private static @Nullable Object parsePem(String text) throws IOException {
+    return new PEMParser(new StringReader(text)).readObject();
+  }
+
   Identity getIdentity() {
     return identity;
   }
 
-  Identity issueIdentity(String host) throws IOException {
-    int nameType = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
-    var names = new GeneralNames(new GeneralName(nameType, host));
+  private static GeneralName toGeneralName(String host) {
+    return new GeneralName(
+        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  Identity issueIdentity(List<String> hosts) throws IOException {
+    var names =
+        new GeneralNames(
+            hosts.stream()
+                .distinct()
+                .map(CertificateAuthority::toGeneralName)
+                .toArray(GeneralName[]::new));
     var usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth);
     return signCertificate(
         new X500Name("CN=ListGuard server"),

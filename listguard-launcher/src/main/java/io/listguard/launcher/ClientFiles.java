@@ -31,12 +31,14 @@ final class ClientFiles {
     variables.put(
         "LISTGUARD_ENDPOINTS",
         nodes.stream()
-            .map(settings -> settings.get(NodeSettings.CLIENT_ADDRESS).toString())
+            .map(settings -> NodeSettings.getAdvertisedAddress(settings).toString())
             .collect(joining(",")));
     variables.put(
         "LISTGUARD_TOKEN",
         new TokenSigner(node.get(NodeSettings.SECRET)).createToken(TokenSigner.INITIAL_ADMIN));
-    variables.put("LISTGUARD_STATUS_URL", getScheme(node) + node.get(NodeSettings.HTTP_ADDRESS));
+    variables.put(
+        "LISTGUARD_STATUS_URL",
+        getScheme(node) + NodeSettings.getReachableAddress(node, NodeSettings.HTTP_ADDRESS));
     node.get(TlsSettings.CA_CERTIFICATE)
         .ifPresent(file -> variables.put("LISTGUARD_CA_CERTIFICATE", file.toString()));
     for (Settings gateway : loadSettings(processes, ProcessRole.GATEWAY)) {

@@ -1,11 +1,15 @@
 package io.listguard.launcher;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Settings;
 import io.listguard.common.SettingsException;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -20,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterBuilder {
   private static final String LOOPBACK = "127.0.0.1";
   private static final int DEFAULT_HOST_PORT = 7400;
+  private static final String CA_KEY_FILE = "ca-key.pem";
 
   private final Path directory;
   private final Map<ProcessRole, List<String>> hosts = new EnumMap<>(ProcessRole.class);
@@ -67,8 +73,16 @@ public final class ClusterBuilder {
         hostNames.size(),
         minCount,
         ClusterPlan.MAX_PER_ROLE);
-    hosts.put(role, List.copyOf(hostNames));
+    hosts.put(role, hostNames.stream().map(ClusterBuilder::parseHost).toList());
     return this;
+  }
+
+  private static String parseHost(String text) {
+    return ValueType.STRING
+        .filter(
+            "a host name or IP address without a port",
+            host -> InetAddresses.isInetAddress(host) || host.matches("[\\w.-]+"))
+        .parse(text);
   }
 
   /** Uses the 200 ports from {@code port}. By default a local cluster finds a free range. */
@@ -192,6 +206,31 @@ public final class ClusterBuilder {
     return processHosts;
   }
 
+  /**
+   * Writes the directory of one more index node of an existing cluster. It gets the next id, and
+   * otherwise the settings of the last node, apart from its addresses and zone.
+   */
+  public ClusterProcess writeNodeFiles(String hostName) throws IOException {
+    String host = parseHost(hostName);
+    List<ClusterProcess> nodes = LocalCluster.open(directory).getProcesses(ProcessRole.INDEX);
+    ClusterProcess lastNode = nodes.get(nodes.size() - 1);
+    int nodeId = lastNode.getIndex() + 1;
+    checkRange("node id", nodeId, 1, ClusterPlan.MAX_PER_ROLE - 1);
+    var process = new ClusterProcess(directory.toRealPath(), ProcessRole.INDEX, nodeId);
+    Settings template = lastNode.getSettings();
+    Settings settings =
+        ClusterPlan.deriveNodeSettings(
+            template, nodeId, host, basePort == null ? DEFAULT_HOST_PORT : basePort);
+    settings = requireNonNull(applyOverrides(Map.of(process, settings)).get(process));
+    Optional<Path> caCertificate = template.get(TlsSettings.CA_CERTIFICATE);
+    if (caCertificate.isPresent() && settings.get(TlsSettings.CERTIFICATE).isEmpty()) {
+      var authority = new CertificateAuthority(caCertificate.get(), directory.resolve(CA_KEY_FILE));
+      settings = addCertificate(authority, host, process, settings);
+    }
+    writeFiles(Map.of(process, settings));
+    return process;
+  }
+
   /** Updates {@code settings}, and returns the host of each process. */
   @CanIgnoreReturnValue
   private Map<ClusterProcess, String> addCertificates(Map<ClusterProcess, Settings> settings)
@@ -200,25 +239,30 @@ public final class ClusterBuilder {
     Map<ClusterProcess, String> processHosts = new LinkedHashMap<>();
     for (var entry : settings.entrySet()) {
       ClusterProcess process = entry.getKey();
-      String host = process.getRole().getListenAddresses(entry.getValue()).get(0).getHost();
+      String host = hosts.getOrDefault(process.getRole(), List.of()).get(process.getIndex());
       processHosts.put(process, host);
       if (process.getRole() != ProcessRole.STORE
           && entry.getValue().get(TlsSettings.CERTIFICATE).isEmpty()) {
-        entry.setValue(addCertificate(authority, host, process.getDirectory(), entry.getValue()));
+        entry.setValue(addCertificate(authority, host, process, entry.getValue()));
       }
     }
     return processHosts;
   }
 
   private Settings addCertificate(
-      CertificateAuthority authority, String host, Path processDirectory, Settings settings)
+      CertificateAuthority authority, String host, ClusterProcess process, Settings settings)
       throws IOException {
-    CertificateAuthority.Identity identity = authority.issueIdentity(host);
-    PrivateFiles.writeText(directory.resolve("ca-key.pem"), authority.getIdentity().privateKey());
+    CertificateAuthority.Identity identity =
+        authority.issueIdentity(
+            process.getRole() == ProcessRole.INDEX
+                ? List.of(host, NodeSettings.getAdvertisedAddress(settings).getHost())
+                : List.of(host));
+    PrivateFiles.writeText(directory.resolve(CA_KEY_FILE), authority.getIdentity().privateKey());
     PrivateFiles.writeText(
-        processDirectory.resolve("ca.pem"), authority.getIdentity().certificate());
-    PrivateFiles.writeText(processDirectory.resolve("certificate.pem"), identity.certificate());
-    PrivateFiles.writeText(processDirectory.resolve("key.pem"), identity.privateKey());
+        process.getDirectory().resolve("ca.pem"), authority.getIdentity().certificate());
+    PrivateFiles.writeText(
+        process.getDirectory().resolve("certificate.pem"), identity.certificate());
+    PrivateFiles.writeText(process.getDirectory().resolve("key.pem"), identity.privateKey());
     return settings
         .with(TlsSettings.CA_CERTIFICATE, "ca.pem")
         .with(TlsSettings.CERTIFICATE, "certificate.pem")
@@ -238,10 +282,11 @@ public final class ClusterBuilder {
   }
 
   private void writeFiles(Map<ClusterProcess, Settings> settings) throws IOException {
-    boolean isNew = !LocalCluster.exists(directory);
+    boolean isNewCluster = !LocalCluster.exists(directory);
     for (var entry : settings.entrySet()) {
       ClusterProcess process = entry.getKey();
       ProcessRole role = process.getRole();
+      boolean isNew = isNewCluster || !Files.exists(process.getSettingsFile());
       Files.createDirectories(process.getDataDirectory());
       if (isNew || !overrides.selectValues(process).isEmpty()) {
         PrivateFiles.writeText(process.getSettingsFile(), entry.getValue().toPropertiesText());
@@ -252,6 +297,6 @@ public final class ClusterBuilder {
             jvmOptions.getOrDefault(role, role.getDefaultJvmOptions()));
       }
     }
-    ClientFiles.writeFiles(directory.toRealPath(), List.copyOf(settings.keySet()));
+    ClientFiles.writeFiles(directory.toRealPath(), LocalCluster.open(directory).getProcesses());
   }
 }

@@ -1,14 +1,18 @@
 package io.listguard.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Settings;
 import io.listguard.common.Units;
 import io.listguard.gateway.GatewaySettings;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
+import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.rpc.TokenSigner;
 import io.listguard.simulator.SimulatorSettings;
 import java.nio.file.Path;
@@ -18,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Generates the addresses, credentials and settings of a new cluster. */
@@ -72,18 +77,39 @@ final class ClusterPlan {
         IntStream.range(0, getHosts(ProcessRole.INDEX).size())
             .mapToObj(id -> id + "=" + formatAddress(ProcessRole.INDEX, id, 1))
             .collect(joining(","));
-    return addStoreAccess(base)
-        .with(NodeSettings.NODE_ID, String.valueOf(nodeId))
+    HostAndPort address = HostAndPort.fromString(formatAddress(ProcessRole.INDEX, nodeId, 0));
+    return addIdentity(addStoreAccess(base), nodeId, address.getHost(), address.getPort())
         .with(NodeSettings.DATA_DIRECTORY, "data")
         .with(NodeSettings.THREAD_COUNT, String.valueOf(getThreadCount(nodeId)))
-        .with(NodeSettings.CLIENT_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 0))
-        .with(NodeSettings.PEER_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 1))
-        .with(NodeSettings.HTTP_ADDRESS, formatAddress(ProcessRole.INDEX, nodeId, 2))
         .with(NodeSettings.PEERS, peers)
         .with(NodeSettings.INCARNATION, String.valueOf(incarnation))
         .with(NodeSettings.SECRET, clusterSecret)
         .with(NodeSettings.LAG_BOUND, Units.formatDuration(maxLag))
         .with(NodeSettings.LONGEST_REQUEST, Units.formatDuration(getLongestRequest()));
+  }
+
+  private static Settings addIdentity(Settings base, int nodeId, String host, int firstPort) {
+    return base.with(NodeSettings.NODE_ID, String.valueOf(nodeId))
+        .with(NodeSettings.CLIENT_ADDRESS, HostAndPort.fromParts(host, firstPort).toString())
+        .with(NodeSettings.PEER_ADDRESS, HostAndPort.fromParts(host, firstPort + 1).toString())
+        .with(NodeSettings.HTTP_ADDRESS, HostAndPort.fromParts(host, firstPort + 2).toString());
+  }
+
+  /** Returns the settings of a new node, given those of a {@code member} of its cluster. */
+  static Settings deriveNodeSettings(Settings member, int nodeId, String host, int firstPort) {
+    Settings settings = addIdentity(member, nodeId, host, firstPort);
+    var peers = new TreeMap<>(member.get(NodeSettings.PEERS));
+    HostAndPort peerAddress = settings.get(NodeSettings.PEER_ADDRESS);
+    checkArgument(
+        !peers.containsValue(peerAddress),
+        "Another node has the peer address %s; use another host or base port",
+        peerAddress);
+    peers.put(nodeId, peerAddress);
+    return settings
+        .with(NodeSettings.PEERS, Joiner.on(',').withKeyValueSeparator('=').join(peers))
+        .with(ReplicationSettings.ADVERTISED_ADDRESS, "")
+        .with(ReplicationSettings.ZONE, "")
+        .with(TlsSettings.CERTIFICATE, "");
   }
 
   private Settings addStoreSettings(Settings base, int shardIndex) {

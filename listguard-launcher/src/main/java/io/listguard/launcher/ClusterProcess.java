@@ -30,6 +30,7 @@ public final class ClusterProcess {
   private static final int LOG_TAIL_BYTES = 2000;
 
   private final ProcessRole role;
+  private final int index;
   private final String name;
   private final Path directory;
   private volatile Map<String, String> extraEnvironment = Map.of();
@@ -37,12 +38,17 @@ public final class ClusterProcess {
 
   ClusterProcess(Path clusterDirectory, ProcessRole role, int index) {
     this.role = role;
+    this.index = index;
     this.name = role.formatName(index);
     this.directory = clusterDirectory.resolve(name);
   }
 
   public ProcessRole getRole() {
     return role;
+  }
+
+  int getIndex() {
+    return index;
   }
 
   /** Returns a name such as {@code index-0}. */

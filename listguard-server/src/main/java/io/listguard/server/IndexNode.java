@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
-import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
@@ -169,22 +168,8 @@ public final class IndexNode {
         settings.get(NodeSettings.REPLICA_COUNT),
         settings.get(NodeSettings.DATA_DIRECTORY),
         settings.with(
-            ReplicationSettings.ADVERTISED_ADDRESS, getAdvertisedAddress(settings).toString()));
-  }
-
-  private static HostAndPort getAdvertisedAddress(Settings settings) {
-    HostAndPort address = settings.get(NodeSettings.CLIENT_ADDRESS);
-    String host = address.getHost();
-    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
-      host =
-          settings
-              .get(NodeSettings.PEERS)
-              .getOrDefault(settings.get(NodeSettings.NODE_ID), address)
-              .getHost();
-    }
-    return settings
-        .get(ReplicationSettings.ADVERTISED_ADDRESS)
-        .orElse(HostAndPort.fromParts(host, address.getPort()));
+            ReplicationSettings.ADVERTISED_ADDRESS,
+            NodeSettings.getAdvertisedAddress(settings).toString()));
   }
 
   private void start() throws IOException {
@@ -193,7 +178,7 @@ public final class IndexNode {
     var hotDirectories = new HotDirectories(scheduler);
     var monitor =
         new NodeMonitor(
-            settings.get(NodeSettings.CLIENT_ADDRESS),
+            NodeSettings.getAdvertisedAddress(settings),
             replicas,
             services.getTransactions(),
             services.getReconciler(),

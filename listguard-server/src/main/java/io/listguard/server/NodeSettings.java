@@ -4,7 +4,9 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.listguard.common.Setting;
+import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.RpcLimits;
@@ -154,6 +156,23 @@ public final class NodeSettings {
           .build();
 
   private NodeSettings() {}
+
+  /** Returns the address at which clients reach the node. */
+  public static HostAndPort getAdvertisedAddress(Settings settings) {
+    return settings
+        .get(ReplicationSettings.ADVERTISED_ADDRESS)
+        .orElse(getReachableAddress(settings, CLIENT_ADDRESS));
+  }
+
+  /** Returns the address of {@code listener}, with the node's peer host instead of a wildcard. */
+  public static HostAndPort getReachableAddress(Settings settings, Setting<HostAndPort> listener) {
+    HostAndPort address = settings.get(listener);
+    String host = address.getHost();
+    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
+      host = settings.get(PEERS).getOrDefault(settings.get(NODE_ID), address).getHost();
+    }
+    return HostAndPort.fromParts(host, address.getPort());
+  }
 
   private static ImmutableSortedMap<Integer, HostAndPort> parsePeers(String text) {
     var peers = ImmutableSortedMap.<Integer, HostAndPort>naturalOrder();
