@@ -30,14 +30,19 @@ final class GetCommand extends ClientCommand {
   @Parameters(
       index = "1",
       paramLabel = "LOCAL",
-      description = "The destination. A file keeps its name if this is a directory.")
-  Path destination = Path.of("");
+      description = "The destination. A file keeps its name if this is a directory or ends in '/'.")
+  String destinationText = "";
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
     Listing listing = client.list(source, ListOptions.RECURSIVE);
-    if (!listing.isFile() && !Files.isDirectory(destination)) {
-      Files.createDirectories(destination);
+    Path destination = Path.of(destinationText);
+    Path directory =
+        listing.isFile() && !destinationText.endsWith("/")
+            ? destination.resolveSibling("")
+            : destination;
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
     }
     boolean intoDirectory = Files.isDirectory(destination);
     for (ListingEntry entry : listing) {

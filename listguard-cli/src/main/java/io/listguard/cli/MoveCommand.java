@@ -21,6 +21,10 @@ final class MoveCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
+    if (destination.endsWith("/") && !client.lookup(source).isDirectory()) {
+      throw new IllegalArgumentException(
+          "SOURCE is a file, so DESTINATION must end in its new name, not in '/'");
+    }
     client.rename(source, destination);
   }
 }

@@ -1,11 +1,14 @@
 package io.listguard.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardOutputStream;
 import io.listguard.protocol.NamespacePath;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +49,7 @@ final class PutCommand extends ClientCommand {
     NamespacePath target = NamespacePath.parse(destination);
     Path local = Path.of(source);
     if (source.equals("-")) {
+      checkArgument(!destination.endsWith("/"), "PATH must end in a file name when LOCAL is -");
       uploadStream(client, System.in, target, byteCount -> {});
     } else if (Files.isDirectory(local)) {
       addTree(client, local, target);
@@ -61,6 +65,10 @@ final class PutCommand extends ClientCommand {
   private void addTree(ListGuardClient client, Path root, NamespacePath target) throws IOException {
     try (Stream<Path> tree = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
       for (Path local : tree.toList()) {
+        // Decoding replaces invalid bytes, which can give two files the same path.
+        if (!Path.of(local.toString()).equals(local)) {
+          throw new FileSystemException(local.toString(), null, "The name is not valid UTF-8");
+        }
         NamespacePath path = NamespacePath.parse(target + "/" + root.relativize(local));
         path.checkCreatable();
         if (Files.isDirectory(local)) {

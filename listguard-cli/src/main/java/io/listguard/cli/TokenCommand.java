@@ -1,5 +1,7 @@
 package io.listguard.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Settings;
 import io.listguard.protocol.NamespacePath;
@@ -128,6 +130,9 @@ final class TokenCommand {
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {
+      // The id is written to the audit log.
+      checkArgument(
+          !id.contains(TokenSigner.PREFIX), "ID is a token; use the id that `token list` shows");
       client.sendAdmin(AdminRequest.newBuilder().setRevokeTokenId(id).build(), ADMIN_TIMEOUT);
     }
   }

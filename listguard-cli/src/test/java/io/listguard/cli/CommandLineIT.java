@@ -182,6 +182,30 @@ class CommandLineIT {
   }
 
   @Test
+  void aTrailingSlashNeverNamesAFile() throws IOException {
+    assertFailure("echo x | listguard put - /slash/", 2, "file name");
+    assertFailure(
+        "echo x | listguard put - /slash/f; listguard mv /slash/f /slash/d/", 2, "new name");
+    assertThat(readOutput("listguard get /slash/f slash/; cat slash/f")).isEqualTo("x\n");
+  }
+
+  @Test
+  void aTreeWithNamesThatAreNotUtf8IsRefused() throws IOException {
+    assertFailure(
+        "mkdir latin; touch latin/$'\\xe8' latin/$'\\xe9'; listguard put -f latin /latin",
+        1,
+        "not valid UTF-8");
+  }
+
+  @Test
+  void variablesMayHaveAByteOrderMarkCrlfAndAnyLetterCase() throws IOException {
+    assertThat(
+            readOutput(
+                "LISTGUARD_TOKEN=$'\uFEFF '$LISTGUARD_TOKEN LISTGUARD_DISCOVERY=$'False\\r' listguard stat /"))
+        .contains("directory");
+  }
+
+  @Test
   void derivesTheInitialTokenFromASettingsFile() throws IOException {
     assertThat(readOutput("listguard token initial --config \"$cluster\"/index-0/*.properties"))
         .isEqualTo(readOutput("echo $LISTGUARD_TOKEN"));
@@ -190,6 +214,7 @@ class CommandLineIT {
   @Test
   void reportsWrongUsage() throws IOException {
     assertFailure("listguard mv /a", 2, "DESTINATION");
+    assertFailure("listguard token revoke $LISTGUARD_TOKEN", 2, "ID is a token");
     assertFailure(
         "listguard cluster start --directory \"$cluster\" --set store.lag-bund=1s",
         2,
@@ -235,20 +260,17 @@ class CommandLineIT {
             start_node() {
               port=$((%d + 3 * $1))
               peer=127.0.0.1:$((port + 1))
-              mkdir node-$1
-              sed -e "s/^node.id=.*/node.id=$1/" -e "/^cluster.peers=/s/$/,$1=$peer/" \
-                -e "/^node.client-address=/s/[0-9]*$/$port/" \
-                -e "/^node.peer-address=/s/[0-9]*$/$((port + 1))/" \
-                -e "/^node.http-address=/s/[0-9]*$/$((port + 2))/" \
-                "$cluster/index-0/index-0.properties" > node-$1/settings
-              listguard server --config node-$1/settings &> node-$1/log &
+              listguard cluster configure-node --directory setup --host 127.0.0.1 --base-port $port
+              listguard server --config setup/index-$1/index-$1.properties &> setup/index-$1/log &
             }
             trap 'kill $(jobs -p); wait' EXIT
+            mkdir -p setup/index-2
+            cp "$cluster/index-2/index-2.properties" setup/index-2
             start_node 3
             timeout 120 listguard node add 3 $peer
             start_node 4
             timeout 120 listguard node replace 3 4 $peer
-            ls -d node-4/data/group-* > /dev/null
+            ls -d setup/index-4/data/group-* > /dev/null
             timeout 120 listguard node remove 4
             """
                 .formatted(ports.getBasePort()));

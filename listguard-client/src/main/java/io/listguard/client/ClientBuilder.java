@@ -2,6 +2,8 @@ package io.listguard.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.listguard.client.transport.RequestSender;
@@ -39,6 +41,9 @@ public final class ClientBuilder {
   private static final String TOKEN = "LISTGUARD_TOKEN";
   private static final String CA_CERTIFICATE = "LISTGUARD_CA_CERTIFICATE";
 
+  /** Values that were read from a file may have a byte order mark or a line end. */
+  private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
+
   private final Map<String, String> variables = new HashMap<>();
   private long listingCacheBytes = 32 << 20;
   private Duration timeout = DEFAULT_TIMEOUT;
@@ -57,7 +62,7 @@ public final class ClientBuilder {
 
   /** Takes the index's and the store's addresses and credentials, named as in cluster.env. */
   public ClientBuilder environment(Map<String, String> environment) {
-    variables.putAll(environment);
+    environment.forEach((name, value) -> variables.put(name, PADDING.trimFrom(value)));
     return this;
   }
 
@@ -129,7 +134,7 @@ public final class ClientBuilder {
   /** Returns a new client, which connects on its first call. */
   public ListGuardClient build() {
     List<HostAndPort> endpoints = parseEndpoints(getRequired(ENDPOINTS));
-    String discovery = variables.getOrDefault(DISCOVERY, "true");
+    String discovery = Ascii.toLowerCase(variables.getOrDefault(DISCOVERY, "true"));
     checkArgument(
         discovery.matches("true|false"),
         "%s must be true or false, not '%s'",

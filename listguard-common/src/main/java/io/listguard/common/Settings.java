@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -45,7 +46,14 @@ public final class Settings {
   public static Settings load(Path file, Collection<? extends Setting<?>> declarations)
       throws IOException {
     var properties = new Properties();
-    properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory, not a .properties file");
+    }
+    try {
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not encoded in UTF-8", e);
+    }
     var settings =
         new Settings(
             file.toString(),

@@ -33,7 +33,8 @@ public final class TokenSigner {
 
   public static final Principal INDEX_NODE = createAdmin("index-node").setIndexNode(true).build();
 
-  private static final String PREFIX = "lg1_";
+  public static final String PREFIX = "lg1_";
+
   private static final int SIGNATURE_LENGTH = 32;
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 

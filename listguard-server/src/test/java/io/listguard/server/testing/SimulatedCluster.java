@@ -46,6 +46,7 @@ public final class SimulatedCluster<S> {
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private double messageLossRate;
   private double messageDelayRate;
+  private long shardScanCount;
 
   public SimulatedCluster(
       SimulatedScheduler world,
@@ -77,6 +78,11 @@ public final class SimulatedCluster<S> {
     return groups;
   }
 
+  /** Returns how many shard scans the nodes have requested from each other. */
+  public long getShardScanCount() {
+    return shardScanCount;
+  }
+
   public int countRows(Table table) {
     return groups.stream().mapToInt(group -> group.getCommittedRows().countRows(table)).sum();
   }
@@ -105,7 +111,10 @@ public final class SimulatedCluster<S> {
                 peerId,
                 process.isIsolated() || isIsolated(peerId),
                 timeout,
-                peer -> peer.transactions().handle(request));
+                peer -> {
+                  shardScanCount += request.getPartition().getReadShard().hasScan() ? 1 : 0;
+                  return peer.transactions().handle(request);
+                });
     nodes.put(nodeId, nodeFactory.startNode(nodeId, process, peers));
   }
 
