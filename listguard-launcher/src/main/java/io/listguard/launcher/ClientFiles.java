@@ -77,7 +77,10 @@ final class ClientFiles {
   }
 
   private static String formatShellScript(Map<String, String> variables) {
-    var script = new StringBuilder();
+    // These may be left from another cluster.
+    var script =
+        new StringBuilder(
+            "unset LISTGUARD_CA_CERTIFICATE LISTGUARD_GATEWAY_ENDPOINT AWS_SESSION_TOKEN\n");
     variables.forEach(
         (name, value) ->
             script.append("export %s='%s'\n".formatted(name, value.replace("'", "'\\''"))));
