@@ -11,9 +11,13 @@ abstract class ClientCommand implements Callable<Integer> {
 
   abstract void run(ListGuardClient client, Output output) throws IOException;
 
+  ListGuardClient createClient() throws IOException {
+    return ListGuardClient.fromEnvironment();
+  }
+
   @Override
   public final Integer call() throws IOException {
-    try (var client = ListGuardClient.fromEnvironment();
+    try (var client = createClient();
         var output = new Output()) {
       run(client, output);
     }

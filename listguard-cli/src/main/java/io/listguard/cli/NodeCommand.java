@@ -5,9 +5,13 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
+import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -106,6 +110,23 @@ final class NodeCommand {
   static final class ConfirmDisk extends ClientCommand {
     @Parameters(paramLabel = "NODE_ID", description = ID_DESCRIPTION)
     int nodeId;
+
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description =
+            "Authenticate with a node's settings file. Needed if every running node has restarted.")
+    @Nullable Path settingsFile;
+
+    @Override
+    ListGuardClient createClient() throws IOException {
+      return settingsFile == null
+          ? super.createClient()
+          : ListGuardClient.builder()
+              .environment(System.getenv())
+              .token(TokenCommand.deriveToken(settingsFile, TokenSigner.INDEX_NODE))
+              .build();
+    }
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {

@@ -36,6 +36,11 @@ import picocli.CommandLine.Parameters;
 final class TokenCommand {
   private TokenCommand() {}
 
+  static String deriveToken(Path settingsFile, Principal principal) throws IOException {
+    return new TokenSigner(Settings.load(settingsFile, NodeSettings.ALL).get(NodeSettings.SECRET))
+        .createToken(principal);
+  }
+
   @Command(
       name = "create",
       description = "Print a new token. Each right covers a path and everything under it.",
@@ -114,10 +119,9 @@ final class TokenCommand {
 
     @Override
     public Integer call() throws IOException {
-      var signer =
-          new TokenSigner(Settings.load(settingsFile, NodeSettings.ALL).get(NodeSettings.SECRET));
+
       try (var output = new Output()) {
-        output.printLine(signer.createToken(TokenSigner.INITIAL_ADMIN));
+        output.printLine(deriveToken(settingsFile, TokenSigner.INITIAL_ADMIN));
       }
       return 0;
     }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.PortRange;
+import io.listguard.launcher.ProcessRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -249,6 +252,23 @@ class CommandLineIT {
 
     assertThat(readOutput("listguard node confirm-disk 1; listguard ls /"))
         .contains("Confirmed 3 waiting replicas of node 1.", "/confirmed/");
+
+    // Now no running node has read the revocations.
+    List<ClusterProcess> survivors = cluster.getProcesses(ProcessRole.INDEX).subList(0, 2);
+    for (ClusterProcess node : survivors) {
+      node.stop();
+    }
+    for (ClusterProcess node : survivors) {
+      node.start();
+    }
+    assertThat(
+            readOutput(
+"""
+timeout 60 bash -c 'until [ $(listguard status | grep -c "disk may be old") = 2 ]; do :; done'
+for id in 0 1; do listguard node confirm-disk --config "$cluster"/index-0/*.properties $id; done
+listguard ls /
+"""))
+        .contains("/confirmed/");
     readOutput("listguard cluster start --directory \"$cluster\"");
   }
 

@@ -1,6 +1,8 @@
 package io.listguard.server.admin;
 
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
@@ -13,13 +15,22 @@ import java.util.concurrent.CompletableFuture;
  * reaches open connections.
  *
  * <p>Invariant: a node that has not read the revocations since it started answers nothing but
- * status requests, which an operator needs precisely when the index cannot be read.
+ * status requests, which an operator needs precisely when the index cannot be read, and callers
+ * that hold the cluster secret, whose token cannot be revoked.
  */
 public record AccessControl(TokenRegistry tokens, RequestHandler next) implements RequestHandler {
   @Override
   public CompletableFuture<RpcMessage<Response>> handle(
       Principal principal, RpcMessage<Request> request) {
-    if (!tokens.isLoaded() && !Rights.isStatusRequest(request.message())) {
+    if (!tokens.isLoaded()
+        && !principal.getIndexNode()
+        && !Rights.isStatusRequest(request.message())) {
+      if (request.message().getAdmin().hasConfirmDiskNodeId()) {
+        // There is no quorum, so a read would use up the caller's time for trying another node.
+        throw new RequestException(
+            ErrorCode.UNAVAILABLE,
+            "The node cannot check the token without a quorum; add --config with a node's settings file");
+      }
       return tokens.readTokens().thenCompose(unused -> handle(principal, request));
     }
     tokens.checkNotRevoked(principal);
