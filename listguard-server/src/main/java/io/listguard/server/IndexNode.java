@@ -49,6 +49,7 @@ import io.listguard.server.transaction.TransactionService;
 import io.listguard.server.transaction.proto.PeerRequest;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -79,6 +80,8 @@ public final class IndexNode {
   /** Runs a node until the JVM is told to exit or the node's disk fails. */
   public static void main(String[] arguments) throws IOException {
 
+    // Sampling buffers for leaks takes 0.5% of a busy node's CPU.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var node = new IndexNode(Settings.loadFromArguments(arguments, NodeSettings.ALL));
     node.start();
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
