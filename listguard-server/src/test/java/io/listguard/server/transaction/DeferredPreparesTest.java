@@ -86,6 +86,15 @@ class DeferredPreparesTest {
   }
 
   @Test
+  void prepareBeyondTheCapacityIsLogged() {
+    int capacity = DeferredPrepares.CAPACITY;
+    IntStream.range(0, capacity).forEach(number -> assertThat(commit(prepare(number))).isTrue());
+    putInTwoPartitions(capacity);
+    startNewTerms();
+    assertThat(findRows(capacity + 1)).hasSize(capacity + 1);
+  }
+
+  @Test
   void replacedTermCannotRegister() {
     var registration = SequencerRequest.newBuilder().setRegisterTerm(prepare(0).getTerm());
     startNewTerms();
