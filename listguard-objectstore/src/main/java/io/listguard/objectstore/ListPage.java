@@ -15,6 +15,19 @@ public record ListPage(
     List<String> commonPrefixes,
     @Nullable String nextContinuationToken) {
 
+  /** Joins one or more consecutive {@code pages}. */
+  public static ListPage concatenate(List<ListPage> pages) {
+    return new ListPage(
+        pages.stream().flatMap(page -> page.objects.stream()).toList(),
+        pages.stream().flatMap(page -> page.commonPrefixes.stream()).toList(),
+        pages.get(pages.size() - 1).nextContinuationToken);
+  }
+
+  /** Returns the number of objects and common prefixes. */
+  public int getKeyCount() {
+    return objects.size() + commonPrefixes.size();
+  }
+
   /** Returns the objects' keys, and then the common prefixes. */
   public Stream<String> streamKeys() {
     return Stream.concat(objects.stream().map(ObjectSummary::key), commonPrefixes.stream());

@@ -26,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  * object the reconciler wrote is reported instead of removed.
  */
 record DirectChanges(ReconcilerContext context) {
-  /** Makes the first check for a {@code page} of entries, and queues the second. */
-  CompletableFuture<Void> queueSuspects(DirectoryView view, List<NamedSlot> page) {
+  /**
+   * Makes the first check for a {@code page} of entries, and queues the second. Skips the entries
+   * that the scan, or a concurrent operation, wrote after {@code scanStartTimestamp}.
+   */
+  CompletableFuture<Void> queueSuspects(
+      DirectoryView view, List<NamedSlot> page, long scanStartTimestamp) {
     Map<String, NamedSlot> files = new LinkedHashMap<>();
     for (NamedSlot named : page) {
       String key = view.prefix() + named.getName();
-      if (named.getSlot().getEntry().getFile().getObjectKey().equals(key)) {
+      if (named.getSlot().getVersion() <= scanStartTimestamp
+          && named.getSlot().getEntry().getFile().getObjectKey().equals(key)) {
         files.put(key, named);
       }
     }

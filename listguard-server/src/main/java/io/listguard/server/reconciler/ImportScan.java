@@ -1,36 +1,48 @@
 package io.listguard.server.reconciler;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Continues the scan of one prefix, and adopts what it shows under the observation rule.
  *
- * <p>Invariant: a page's entries commit with the scan's position, and the directory becomes
- * authoritative only after the last page. Every commit requires the task's row to be unchanged, so
- * a scan that another node has taken over inserts nothing.
+ * <p>Invariant: the entries of a batch of pages commit with the scan's position, and the directory
+ * becomes authoritative only after the last page. Every commit requires the task's row to be
+ * unchanged, so a scan that another node has taken over inserts nothing.
  */
 final class ImportScan {
-  /** After this many pages, other imports get their turn. */
-  private static final int MAX_PAGES_PER_RUN = 100;
+  /** After this many batches, other imports get their turn. */
+  private static final int MAX_BATCHES_PER_RUN = 64;
+
+  /** A commit in a split directory costs two log appends per shard, whatever its size. */
+  private static final int MAX_PAGES_PER_BATCH = 4;
+
+  private static final int MAX_COMMIT_ATTEMPTS = 4;
+  private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Consecutive pages that the store showed after the timestamp {@code since}. */
+  private record Batch(ListPage listing, long since) {}
 
   private final ReconcilerContext context;
   private final ImportTask.Builder task;
@@ -38,9 +50,8 @@ final class ImportScan {
   private final boolean merged;
   private final Instant cutoff;
   private final Consumer<Transaction> precondition;
+  private final ListRequest firstRequest;
   private StoredRow row;
-  private @Nullable ListRequest nextRequest;
-  private int pageCount;
 
   /**
    * Creates a scan.
@@ -63,7 +74,7 @@ final class ImportScan {
     this.cutoff = cutoff;
     this.precondition = precondition;
     String resumeAfter = task.getResumeAfter();
-    nextRequest =
+    firstRequest =
         ListRequest.ofDirectory(prefix)
             .withStartAfter(resumeAfter.isEmpty() ? "" : prefix + resumeAfter);
   }
@@ -73,58 +84,109 @@ final class ImportScan {
     if (!StoreProbe.isWithinKeyLimit(prefix)) {
       return completedFuture(Optional.of(row));
     }
-    return Futures.repeatWhile(
-            () ->
+    return listBatch(firstRequest)
+        .thenCompose(
+            batch ->
                 context
                     .index()
-                    .takeTimestamp()
-                    .thenCompose(this::importPage)
-                    .thenApply(unused -> nextRequest != null && ++pageCount < MAX_PAGES_PER_RUN))
-        .thenCompose(
-            unused -> nextRequest == null ? finishScan() : completedFuture(Optional.empty()));
+                    .splitIfLarge(task.getDirectoryId(), batch.listing().getKeyCount())
+                    // The new shards have no history against which to check an earlier listing.
+                    .thenCompose(split -> split ? listBatch(firstRequest) : completedFuture(batch)))
+        .thenCompose(batch -> importBatches(batch, 1));
   }
 
-  private CompletableFuture<Void> importPage(long since) {
-    ListRequest request = requireNonNull(nextRequest);
+  /** Imports {@code batch} and its successors. Each is listed while its predecessor commits. */
+  private CompletableFuture<Optional<StoredRow>> importBatches(Batch batch, int batchNumber) {
+    String token = batch.listing().nextContinuationToken();
+    if (token == null) {
+      return importBatch(batch).thenCompose(unused -> finishScan());
+    }
+    if (batchNumber == MAX_BATCHES_PER_RUN) {
+      return importBatch(batch).thenApply(unused -> Optional.empty());
+    }
+    CompletableFuture<Batch> nextBatch = listBatch(firstRequest.withContinuationToken(token));
+    return importBatch(batch)
+        .thenCompose(unused -> nextBatch)
+        .thenComposeAsync(next -> importBatches(next, batchNumber + 1), context.scheduler());
+  }
+
+  private CompletableFuture<Batch> listBatch(ListRequest request) {
+    List<ListPage> pages = new ArrayList<>();
     return context
-        .probe()
-        .listPage(request)
+        .index()
+        .takeTimestamp()
         .thenCompose(
-            page -> {
-              String token = page.nextContinuationToken();
-              nextRequest = token == null ? null : request.withContinuationToken(token);
-              List<ObjectSummary> objects =
-                  page.objects().stream().filter(this::precedesCutoff).toList();
-              Map<String, Entry> children =
-                  StoreView.getChildren(
-                      prefix, new ListPage(objects, page.commonPrefixes(), token));
-              String lastKey = StoreProbe.getLastKey(page);
-              if (!lastKey.isEmpty()) {
-                task.setResumeAfter(lastKey.substring(prefix.length()));
-              }
-              task.setScannedKeyCount(
-                  task.getScannedKeyCount() + page.objects().size() + page.commonPrefixes().size());
-              return removeIndexedNames(children, since)
-                  .thenCompose(
-                      unused -> merged ? completedFuture(null) : removeReferencedNames(children))
-                  .thenCompose(
-                      unused ->
-                          token == null
-                              ? completedFuture(null)
-                              : findShadowingDirectories(children, lastKey))
-                  .thenComposeAsync(unused -> adoptChildren(children, since), context.scheduler());
-            });
+            since ->
+                ListPages.visit(
+                        context.probe()::listPage,
+                        request,
+                        page -> {
+                          pages.add(page);
+                          return completedFuture(pages.size() < MAX_PAGES_PER_BATCH);
+                        })
+                    .thenApply(unused -> new Batch(ListPage.concatenate(pages), since)));
+  }
+
+  private CompletableFuture<Void> importBatch(Batch batch) {
+    ListPage listing = batch.listing();
+    String token = listing.nextContinuationToken();
+    List<ObjectSummary> objects = listing.objects().stream().filter(this::precedesCutoff).toList();
+    Map<String, Entry> children =
+        StoreView.getChildren(prefix, new ListPage(objects, listing.commonPrefixes(), token));
+    String lastKey = StoreProbe.getLastKey(listing);
+    if (!lastKey.isEmpty()) {
+      task.setResumeAfter(lastKey.substring(prefix.length()));
+    }
+    if (task.getScanStartTimestamp() == 0) {
+      task.setScanStartTimestamp(batch.since());
+    }
+    task.setScannedKeyCount(task.getScannedKeyCount() + listing.getKeyCount());
+    return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))
+        .thenCompose(unused -> merged ? completedFuture(null) : removeReferencedNames(children))
+        .thenCompose(
+            unused ->
+                token == null ? completedFuture(null) : findShadowingDirectories(children, lastKey))
+        .thenComposeAsync(
+            unused ->
+                context
+                    .adoptionLimiter()
+                    .run(children.size(), () -> adoptUnindexedChildren(children, batch.since(), 0)),
+            context.scheduler());
+  }
+
+  /**
+   * Few names of a merged directory are indexed, and the commit checks every slot. So slots are
+   * read only after a conflict.
+   */
+  private CompletableFuture<Void> adoptUnindexedChildren(
+      Map<String, Entry> children, long since, int attempt) {
+    return Futures.recover(
+        adoptChildren(children, since),
+        ConflictException.class,
+        conflict -> {
+          if (attempt + 1 == MAX_COMMIT_ATTEMPTS) {
+            throw conflict;
+          }
+          return Futures.backOff(context.scheduler(), attempt, INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
+              .thenCompose(unused -> removeIndexedNames(children))
+              .thenComposeAsync(
+                  unused -> adoptUnindexedChildren(children, since, attempt + 1),
+                  context.scheduler());
+        });
   }
 
   private boolean precedesCutoff(ObjectSummary object) {
     return !object.lastModified().isAfter(cutoff);
   }
 
-  private CompletableFuture<Void> removeIndexedNames(Map<String, Entry> children, long since) {
+  private CompletableFuture<Void> removeIndexedNames(Map<String, Entry> children) {
+    List<String> names = List.copyOf(children.keySet());
+    DirectoryReader directories = context.index().getDirectories();
     return context
         .index()
-        .getDirectories()
-        .getSlots(task.getDirectoryId(), List.copyOf(children.keySet()), since, since)
+        .takeTimestamp()
+        .thenCompose(
+            timestamp -> directories.getSlots(task.getDirectoryId(), names, timestamp, timestamp))
         .thenAccept(
             read ->
                 read.slots().stream()
@@ -203,7 +265,13 @@ final class ImportScan {
               }
               return transaction.commit();
             })
-        .thenRun(() -> row = advanced);
+        .thenRun(
+            () -> {
+              row = advanced;
+              context
+                  .monitor()
+                  .countEvents(ReconcilerMonitor.Event.IMPORTED_ENTRY, children.size());
+            });
   }
 
   private CompletableFuture<Optional<StoredRow>> finishScan() {

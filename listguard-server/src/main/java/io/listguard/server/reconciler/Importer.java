@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.reconciler.proto.ImportTask;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * Runs imports and holds. Both import one directory and then pass to its subdirectories. A hold is
@@ -55,7 +57,21 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
             });
   }
 
-  CompletableFuture<Void> runImports(List<StoredRow> rows) {
+  /**
+   * Returns the handler of requested imports. Each is assigned to the driver of its directory's
+   * first shard. They have their own limiter, because thousands wait in it during a large import.
+   */
+  WorkScanner.Handler createHandler(IntPredicate isDriver) {
+    var limiter = new ConcurrencyLimiter(context.scheduler(), context.config().maxImportScans());
+    return WorkScanner.Handler.withAssignment(
+        row -> {
+          long directoryId = row.parse(ImportTask.parser()).getDirectoryId();
+          return isDriver.test(context.index().getLayout(directoryId).getShardPartition(0));
+        },
+        rows -> runImports(rows, limiter));
+  }
+
+  CompletableFuture<Void> runImports(List<StoredRow> rows, ConcurrencyLimiter limiter) {
     // A reading that is shared with earlier callers could precede a request.
     return context
         .store()
@@ -77,9 +93,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
               return dated
                   .commit()
                   .thenCompose(
-                      unused ->
-                          Futures.runAll(
-                              ready, row -> context.scanLimiter().run(() -> runImport(row))));
+                      unused -> Futures.runAll(ready, row -> limiter.run(() -> runImport(row))));
             },
             context.scheduler());
   }
@@ -171,13 +185,14 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
   }
 
   private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
+    long scanStartTimestamp = row.parse(ImportTask.parser()).getScanStartTimestamp();
     return context
         .scanSlots(
             view.directory().getId(),
             /* tombstones= */ false,
             page ->
                 directChanges
-                    .queueSuspects(view, page)
+                    .queueSuspects(view, page, scanStartTimestamp)
                     .thenCompose(
                         unused ->
                             passToSubdirectories(

@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.server.transaction.KeyBuilder;
@@ -135,7 +136,7 @@ final class LaneScanner {
     long now = context.index().getLatestTimestamp();
     var summary = new LaneSummary();
     List<StoredRow> dueRows = new ArrayList<>();
-    for (StoredRow row : page) {
+    for (StoredRow row : Iterables.filter(page, handler::isAssigned)) {
       WorkQueue.State state = lane.queue().parseState(row);
       summary.addRow(state, now);
       if (state.dueTimestamp() <= now) {

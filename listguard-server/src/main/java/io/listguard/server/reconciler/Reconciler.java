@@ -47,6 +47,7 @@ import java.util.function.Supplier;
 public final class Reconciler implements AutoCloseable {
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
   private static final int MAX_CONCURRENT_SCANS = 16;
+  private static final int MAX_ADOPTIONS_IN_FLIGHT = 8000;
   private static final int MAX_CACHED_PATHS = 50_000;
   private static final Duration MAX_DIRECTORY_SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MIN_SCAN_STAGGER = Duration.ofMillis(500);
@@ -93,7 +94,8 @@ public final class Reconciler implements AutoCloseable {
             new ReconcilerMonitor(scheduler, metrics),
             Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build(),
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES),
-            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS));
+            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS),
+            new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT));
     this.isLeader = isLeader;
     leases = listener.getLeases();
     surveyor = new WorkSurveyor(context);
@@ -141,13 +143,13 @@ public final class Reconciler implements AutoCloseable {
             this::isDriver,
             requireOwnership(
                 Map.of(
-                    WorkQueue.HOLDS, importer::runImports,
-                    WorkQueue.IMPORTS, importer::runImports,
+                    WorkQueue.HOLDS, rows -> importer.runImports(rows, context.scanLimiter()),
                     WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
                     WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted)));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
     runPeriodically(shortInterval, ownership::refreshState);
     runPeriodically(shortInterval, directoryScanner::startScans);
+    runPeriodically(shortInterval, createImportScanner()::startScans);
     startStaggeredScans(requireOwnership(fileHandlers));
     int sweepingPartition = context.index().getPartitionCount() - 1;
     runPeriodically(
@@ -164,8 +166,21 @@ public final class Reconciler implements AutoCloseable {
     return Maps.transformValues(
         handlers,
         handler ->
-            rows ->
-                ownership.isRecentlyVerified() ? handler.handleRows(rows) : completedFuture(null));
+            WorkScanner.Handler.withAssignment(
+                handler::isAssigned,
+                rows ->
+                    ownership.isRecentlyVerified()
+                        ? handler.handleRows(rows)
+                        : completedFuture(null)));
+  }
+
+  /** Every node that drives a partition scans the one lane of imports, and runs its share. */
+  private WorkScanner createImportScanner() {
+    return new WorkScanner(
+        context,
+        List.of(Schema.GLOBAL_PARTITION),
+        unused -> context.schema().getPartitions().stream().anyMatch(this::isDriver),
+        requireOwnership(Map.of(WorkQueue.IMPORTS, importer.createHandler(this::isDriver))));
   }
 
   /** Spreads the lanes over the scan interval, so that their work does not start in one burst. */

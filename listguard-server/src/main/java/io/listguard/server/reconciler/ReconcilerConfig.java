@@ -22,6 +22,7 @@ public record ReconcilerConfig(
     Duration deleteGrace,
     Duration leaseDuration,
     int maxStoreRequests,
+    int maxImportScans,
     long maxSingleCopyBytes,
     List<NamespacePath> exclusivePaths) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
@@ -68,6 +69,13 @@ public record ReconcilerConfig(
           1,
           65_536,
           "The number of store writes, and of store reads, that one node's reconciler has in flight.");
+  private static final Setting<Integer> MAX_IMPORT_SCANS =
+      Setting.ofInt(
+          "reconciler.max-import-scans",
+          16,
+          1,
+          1024,
+          "The number of directories that one node imports at a time. Each holds up to 8,000 keys in memory.");
   private static final Setting<Long> MAX_SINGLE_COPY_SIZE =
       Setting.ofSize(
           "reconciler.max-single-copy-size",
@@ -89,6 +97,7 @@ public record ReconcilerConfig(
           LEASE_DURATION,
           CLOCK_MARGIN,
           MAX_STORE_REQUESTS,
+          MAX_IMPORT_SCANS,
           MAX_SINGLE_COPY_SIZE,
           EXCLUSIVE_PATHS);
 
@@ -106,6 +115,7 @@ public record ReconcilerConfig(
         scale.apply(DELETE_GRACE),
         Comparators.max(MIN_LEASE_DURATION, scale.apply(LEASE_DURATION)),
         settings.get(MAX_STORE_REQUESTS),
+        settings.get(MAX_IMPORT_SCANS),
         Math.max(
             ObjectStore.MIN_PART_BYTES,
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),

@@ -38,6 +38,8 @@ import java.util.function.Function;
  * @param lastPaths where each directory was last found, by directory id
  * @param directoryLimiter bounds the directories and prefixes that are being handled
  * @param scanLimiter bounds the directories that are being scanned, each a page at a time
+ * @param adoptionLimiter bounds the entries that imports are committing, and so the delay of
+ *     foreground writes
  */
 record ReconcilerContext(
     Scheduler scheduler,
@@ -53,7 +55,8 @@ record ReconcilerContext(
     ReconcilerMonitor monitor,
     Cache<Long, NamespacePath> lastPaths,
     ConcurrencyLimiter directoryLimiter,
-    ConcurrencyLimiter scanLimiter) {
+    ConcurrencyLimiter scanLimiter,
+    ConcurrencyLimiter adoptionLimiter) {
   private static final int SLOT_PAGE_SIZE = 4096;
 
   /** Groups {@code items} by directory or prefix, and runs {@code action} on each group. */

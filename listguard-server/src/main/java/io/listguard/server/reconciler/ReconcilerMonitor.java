@@ -36,6 +36,7 @@ final class ReconcilerMonitor {
     DELETED_OBJECT,
     DELETED_STAGING_OBJECT,
     PRUNED_TOMBSTONE,
+    IMPORTED_ENTRY,
     FAILED_REQUEST
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Starts the scans of the work queues.
@@ -25,6 +26,25 @@ final class WorkScanner {
 
   interface Handler {
     CompletableFuture<Void> handleRows(List<StoredRow> dueRows);
+
+    /** Returns whether this node handles and counts {@code row}, if several nodes scan its lane. */
+    default boolean isAssigned(StoredRow row) {
+      return true;
+    }
+
+    static Handler withAssignment(Predicate<StoredRow> isAssigned, Handler delegate) {
+      return new Handler() {
+        @Override
+        public CompletableFuture<Void> handleRows(List<StoredRow> dueRows) {
+          return delegate.handleRows(dueRows);
+        }
+
+        @Override
+        public boolean isAssigned(StoredRow row) {
+          return isAssigned.test(row);
+        }
+      };
+    }
   }
 
   record Lane(WorkQueue queue, int driver) {

@@ -60,11 +60,16 @@ final class DirectorySplitter {
 
   /** Starts a split unless one is running. After a failure, the next write requests it again. */
   void requestSplit(long directoryId) {
-    if (shardCount > 1 && activeDirectoryIds.add(directoryId)) {
-      Periodic.ignoreResult(
-          Futures.call(() -> split(directoryId))
-              .whenComplete((timestamp, failure) -> activeDirectoryIds.remove(directoryId)));
+    Periodic.ignoreResult(splitUnlessRunning(directoryId));
+  }
+
+  CompletableFuture<Void> splitUnlessRunning(long directoryId) {
+    if (shardCount == 1 || !activeDirectoryIds.add(directoryId)) {
+      return CompletableFuture.completedFuture(null);
     }
+    return Futures.call(() -> split(directoryId))
+        .whenComplete((timestamp, failure) -> activeDirectoryIds.remove(directoryId))
+        .thenRun(() -> {});
   }
 
   private CompletableFuture<Long> split(long directoryId) {

@@ -1,6 +1,7 @@
 package io.listguard.server.transaction;
 
 import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.storage.Row;
@@ -31,6 +32,7 @@ public final class Index {
   private final LayoutCache layouts;
   private final Committer committer;
   private final DirectoryReader directories;
+  private final DirectorySplitter splitter;
   private final NumberAllocator numbers = new NumberAllocator();
 
   Index(
@@ -47,6 +49,9 @@ public final class Index {
     this.layouts = layouts;
     this.committer = committer;
     this.directories = new DirectoryReader(partitions, layouts);
+    this.splitter =
+        new DirectorySplitter(
+            partitions.getScheduler(), config, timestamps, committer, directories);
   }
 
   public int getPartitionCount() {
@@ -100,6 +105,33 @@ public final class Index {
    */
   public CompletableFuture<Long> allocateNumbers(int count) {
     return numbers.allocate(this, count);
+  }
+
+  /** Returns the last layout that this node has seen. A read of the directory updates it. */
+  public Layout getLayout(long directoryId) {
+    return layouts.get(directoryId);
+  }
+
+  /**
+   * Splits a directory that is about to get {@code slotCount} slots, if they would cause its split.
+   * Returns whether it tried, after which {@link #getLayout} is current.
+   */
+  public CompletableFuture<Boolean> splitIfLarge(long directoryId, int slotCount) {
+    if (slotCount <= splitter.getThreshold() || getLayout(directoryId).epoch() != 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Futures.recover(
+            splitter.splitUnlessRunning(directoryId),
+            ConflictException.class,
+            conflict -> CompletableFuture.completedFuture(null))
+        .thenCompose(unused -> takeTimestamp())
+        .thenCompose(
+            timestamp -> directories.getSlots(directoryId, List.of(), timestamp, timestamp))
+        .thenApply(unused -> true);
+  }
+
+  DirectorySplitter getSplitter() {
+    return splitter;
   }
 
   public DirectoryReader getDirectories() {

@@ -1,5 +1,6 @@
 package io.listguard.server.transaction;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.listguard.protocol.RequestException;
@@ -18,6 +19,7 @@ import io.listguard.server.transaction.proto.SlotUpdate;
 import io.listguard.server.transaction.proto.TransactionId;
 import io.listguard.server.transaction.proto.Update;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +33,7 @@ final class PartitionBatch {
   private static final ByteString HORIZON_KEY = Table.HORIZON.newKey().build();
 
   private static final int HOT_UPDATE_COUNT = 256;
+  private static final int MIN_RANGE_CHECK_SLOT_COUNT = 64;
 
   private static final class SlotState {
     Slot slot;
@@ -100,6 +103,7 @@ final class PartitionBatch {
     if (update != null) {
       rows.delete(getPreparedKey(id, chunkIndex));
       if (outcome.hasCommitTimestamp()) {
+        update.getShardsList().forEach(this::loadEmptySlots);
         apply(update, outcome.getCommitTimestamp());
       }
     }
@@ -155,6 +159,7 @@ final class PartitionBatch {
         || (shard.getDrop() && header.getSlotCount() != 0)) {
       throw new ConflictException("The directory has changed");
     }
+    loadEmptySlots(shard);
     Set<String> observedNames = new HashSet<>();
     long observedSince = Long.MAX_VALUE;
     for (SlotUpdate update : shard.getSlotsList()) {
@@ -262,6 +267,24 @@ final class PartitionBatch {
     state.slot = slot;
     state.writeTimestamp = writeTimestamp;
     return Boolean.compare(occupied, wasOccupied);
+  }
+
+  /** An import fills a range of names that is usually empty, so it needs no point reads. */
+  private void loadEmptySlots(ShardUpdate shard) {
+    if (shard.getSlotsCount() < MIN_RANGE_CHECK_SLOT_COUNT || !shard.getSlots(0).hasEmptySince()) {
+      return;
+    }
+    List<String> names = Lists.transform(shard.getSlotsList(), SlotUpdate::getName);
+    if (ShardRows.isRangeEmpty(
+        appliedRows,
+        shard.getDirectoryId(),
+        Collections.min(names, Rows::compareText),
+        Collections.max(names, Rows::compareText))) {
+      for (String name : names) {
+        slots.putIfAbsent(
+            new SlotKey(shard.getDirectoryId(), name), new SlotState(Slot.getDefaultInstance()));
+      }
+    }
   }
 
   private SlotState getSlot(long directoryId, String name) {

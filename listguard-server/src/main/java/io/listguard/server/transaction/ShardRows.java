@@ -1,9 +1,12 @@
 package io.listguard.server.transaction;
 
 import com.google.protobuf.ByteString;
+import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowReader;
 import io.listguard.server.transaction.proto.ShardHeader;
 import io.listguard.server.transaction.proto.Slot;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The rows of directory shards: headers, slots and history. */
 final class ShardRows {
@@ -38,6 +41,18 @@ final class ShardRows {
     return Rows.parse(
         Slot.parser(),
         entry != null ? entry : rows.get(newSlotKey(true, directoryId).add(name).build()));
+  }
+
+  /** Returns whether no slot from {@code firstName} through {@code lastName} is occupied. */
+  static boolean isRangeEmpty(RowReader rows, long directoryId, String firstName, String lastName) {
+    List<Row> found = new ArrayList<>();
+    for (boolean tombstone : List.of(false, true)) {
+      rows.scan(
+          newSlotKey(tombstone, directoryId).add(firstName).build(),
+          newSlotKey(tombstone, directoryId).add(lastName + '\0').build(),
+          row -> !found.add(row));
+    }
+    return found.isEmpty();
   }
 
   static boolean isOccupied(Slot slot) {

@@ -76,8 +76,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     var layouts = new LayoutCache(config.partitionCount());
     var committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index = new Index(config, sequencerClient, timestamps, partitionClient, layouts, committer);
-    splitter =
-        new DirectorySplitter(scheduler, config, timestamps, committer, index.getDirectories());
+    splitter = index.getSplitter();
     writeCounts = new AtomicLongArray(config.partitionCount());
   }
 

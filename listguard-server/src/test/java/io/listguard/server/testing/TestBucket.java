@@ -42,6 +42,7 @@ public final class TestBucket {
   private boolean faulty;
   private double delayRate;
   private boolean boundViolated;
+  private int maxPageSize = ObjectStore.MAX_KEYS_PER_REQUEST;
 
   public TestBucket(
       SimulatedScheduler world,
@@ -60,6 +61,10 @@ public final class TestBucket {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
+          if (method.getName().equals("listObjects")) {
+            var request = (ListRequest) arguments[0];
+            arguments[0] = request.withMaxKeys(Math.min(request.maxKeys(), maxPageSize));
+          }
           boolean delayed =
               faulty
                   && method.getName().matches("(copy|put|delete).*")
@@ -79,6 +84,11 @@ public final class TestBucket {
   /** Sets the probability that any request, and also that any reply, is delayed. */
   public void setDelayRate(double rate) {
     delayRate = rate;
+  }
+
+  /** Shortens the pages of every LIST, as S3 may. */
+  public void setMaxPageSize(int keyCount) {
+    maxPageSize = keyCount;
   }
 
   /** Delays the next LIST of exactly {@code prefix} on its way to the store. */

@@ -46,6 +46,7 @@ import java.util.function.Predicate;
 /** An operator's view of a cluster: its status, its backlog and direct access to its bucket. */
 public final class ClusterInspector implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration CHECKSUM_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_REPLICA_COUNT = 3;
 
@@ -208,7 +209,7 @@ public final class ClusterInspector implements AutoCloseable {
     List<CompletableFuture<AdminResponse>> responses = new ArrayList<>();
     for (int groupId = 0; groupId < groupCount; groupId++) {
       var request = AdminRequest.newBuilder().setCompareReplicasGroupId(groupId).build();
-      responses.add(client.sendAdminAsync(request, REQUEST_TIMEOUT));
+      responses.add(client.sendAdminAsync(request, CHECKSUM_TIMEOUT));
     }
     for (int groupId = 0; groupId < groupCount; groupId++) {
       Map<Integer, Long> checksums =

@@ -4,9 +4,12 @@ import static io.listguard.verification.scale.ViolationException.checkAnswer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
+import io.listguard.client.CreateOptions;
+import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.Listing;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.ProcessRole;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +45,10 @@ import picocli.CommandLine.Option;
         "Import generated objects, and measure disk use, cold reads, restarts and a node's rebuild.")
 public final class LargeIndexCommand extends ScenarioCommand {
   private static final String ROOT = "/warehouse";
+  private static final String FOREGROUND_DIRECTORY = "/foreground";
+  private static final int FOREGROUND_CALLS_PER_SECOND = 20;
+  private static final int FOREGROUND_CALLER_COUNT = 1000;
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int LOOKUP_CONCURRENCY = 8;
   private static final int LISTINGS_PER_SIZE = 9;
 
@@ -108,11 +116,13 @@ public final class LargeIndexCommand extends ScenarioCommand {
   }
 
   private void importObjects(ScenarioContext context) throws IOException {
+    Map<String, OpenLoop> foregroundLoops = startForegroundCalls(context);
     Map<String, Double> initialCpuSeconds = context.getCpuSeconds();
     var stopwatch = Stopwatch.createStarted();
     context.getInspector().sendOverlay(OverlayRequest.newBuilder().setStartImport(ROOT));
     context.waitUntil(
         "the import has ended",
+        BACKLOG_POLL_INTERVAL,
         () -> context.getInspector().getBacklog(ROOT).getImportCount() == 0);
     long count = getObjects().objectCount();
     context.putFigure(
@@ -125,6 +135,33 @@ public final class LargeIndexCommand extends ScenarioCommand {
                 context.putFigure(
                     "import_" + role + "_cpu_us_per_entry",
                     (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1e6 / (double) count));
+    foregroundLoops.forEach(
+        (name, loop) -> {
+          OpenLoop.Result result = loop.stop();
+          context.putFigure(
+              name + "_p50_ms", result.latencyMicros().getValueAtPercentile(50) / 1e3);
+          context.putFigure(name + "_p99_ms", result.getP99Millis());
+        });
+    context.putFigure("max_resident_mib", context.readMaxIndexMemoryKib("VmHWM:") / 1024);
+  }
+
+  /** Starts a light load in an authoritative directory, whose latency shows the import's effect. */
+  private static Map<String, OpenLoop> startForegroundCalls(ScenarioContext context) {
+    ListGuardClient client = context.getClient();
+    client.createDirectoryAsync(FOREGROUND_DIRECTORY).join();
+    IntFunction<CompletableFuture<Void>> createFile =
+        number ->
+            client
+                .putAsync(FOREGROUND_DIRECTORY + "/" + number, new byte[0], CreateOptions.OVERWRITE)
+                .thenRun(() -> {});
+    IntFunction<CompletableFuture<Void>> lookUpFile =
+        unused -> client.lookupAsync(FOREGROUND_DIRECTORY + "/0").thenRun(() -> {});
+    createFile.apply(0).join();
+    return ImmutableMap.of(
+        "foreground_create",
+        new OpenLoop(context, FOREGROUND_CALLS_PER_SECOND, FOREGROUND_CALLER_COUNT, createFile),
+        "foreground_lookup",
+        new OpenLoop(context, FOREGROUND_CALLS_PER_SECOND, FOREGROUND_CALLER_COUNT, lookUpFile));
   }
 
   /** Java has no call for {@code posix_fadvise}, which GNU dd makes. */

@@ -282,7 +282,7 @@ final class ScenarioContext implements Closeable {
     waitUntil(description, POLL_INTERVAL, condition);
   }
 
-  private void waitUntil(String description, Duration pollInterval, Condition condition)
+  void waitUntil(String description, Duration pollInterval, Condition condition)
       throws IOException {
     logProgress("waiting until " + description);
     long deadlineNanos = System.nanoTime() + waitTimeout.toNanos();

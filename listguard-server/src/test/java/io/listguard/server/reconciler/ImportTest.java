@@ -1,0 +1,121 @@
+package io.listguard.server.reconciler;
+
+import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.s3api.S3Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Imports of many batches. The store's pages are short, so few files make a large directory. */
+class ImportTest {
+  private static final int PAGE_SIZE = 3;
+  private static final int SPLIT_THRESHOLD = 10;
+  private static final int FILE_COUNT = 75;
+
+  private final SortedMap<String, String> contents = new TreeMap<>();
+
+  private ReconcilerFixture startCluster(int seed) {
+    var fixture =
+        new ReconcilerFixture(
+            seed, SPLIT_THRESHOLD, Map.of(), bucket -> contents.forEach(bucket::putObject));
+    fixture.bucket.setMaxPageSize(PAGE_SIZE);
+    fixture.world.runFor(LAG.multipliedBy(3));
+    return fixture;
+  }
+
+  private void assertListsContents(ReconcilerFixture fixture) {
+    assertThat(fixture.listKeys())
+        .filteredOn(key -> !key.endsWith("/"))
+        .containsExactlyElementsOf(contents.keySet());
+  }
+
+  @Test
+  void resumedImportListsEachKeyOnce() {
+    int pageCount = 400;
+    for (int i = 0; i < pageCount * PAGE_SIZE; i++) {
+      contents.put("d/" + i + ".csv", "");
+    }
+    ReconcilerFixture fixture = startCluster(1);
+    long initialCount = fixture.bucket.getRequestCount(S3Operation.LIST);
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    assertThat(fixture.awaitIdle("/d")).isEmpty();
+    // Each batch of four pages also looks up its last name, which a directory may shadow.
+    assertThat(fixture.bucket.getRequestCount(S3Operation.LIST) - initialCount)
+        .isLessThan(pageCount * 3 / 2);
+    assertListsContents(fixture);
+  }
+
+  /** A large batch is checked by its range of names, whose ends are inclusive. */
+  @ParameterizedTest
+  @CsvSource({"d/100,true", "d/399,true", "d/100,false", "d/399,false"})
+  void largeBatchKeepsAnIndexedName(String key, boolean deleted) {
+    for (int i = 100; i < 400; i++) {
+      contents.put("d/" + i, "");
+    }
+    // The store keeps showing the old object during the import.
+    var fixture =
+        new ReconcilerFixture(
+            1,
+            contents.size(),
+            Map.of("reconciler.delete-grace-percent", "1000"),
+            bucket -> contents.forEach(bucket::putObject));
+    if (deleted) {
+      fixture.deletePath("/" + key);
+      contents.remove(key);
+    } else {
+      fixture.putFile("/" + key, "new");
+      contents.put(key, "new");
+    }
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    while (fixture.getBacklog("/d").getImportCount() > 0) {
+      fixture.world.runFor(LAG);
+    }
+    assertListsContents(fixture);
+    fixture.assertConvergesTo(contents);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.listguard.server.reconciler.RandomWorkloadTestBase#getSeeds")
+  void namesRemovedDuringAnImportDoNotReappear(int seed) {
+    for (int i = 0; i < FILE_COUNT; i++) {
+      contents.put((i % 3 == 0 ? "d/sub/" : "d/") + i, "content " + i);
+    }
+    ReconcilerFixture fixture = startCluster(seed);
+    RandomGenerator random = fixture.world.getRandom();
+    List<String> unchangedKeys = new ArrayList<>(contents.keySet());
+    // A delayed LIST reply can arrive after a file was deleted and its tombstone pruned.
+    fixture.bucket.setDelayRate(0.2);
+    while (unchangedKeys.size() > FILE_COUNT * 2 / 3) {
+      fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+      String key = unchangedKeys.remove(random.nextInt(unchangedKeys.size()));
+      String content = contents.remove(key);
+      if (random.nextBoolean()) {
+        fixture.deletePath("/" + key);
+      } else {
+        fixture.renamePath("/" + key, "/" + key + ".renamed");
+        contents.put(key + ".renamed", content);
+      }
+      if (random.nextInt(10) == 0) {
+        fixture.cluster.injectRandomFault(LAG);
+      }
+      fixture.world.runFor(Duration.ofMillis(random.nextInt(2000)));
+    }
+    fixture.bucket.setDelayRate(0);
+    fixture.assertConvergesTo(contents);
+    assertThat(fixture.explainPath("/d/sub").getIndexState())
+        .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+    assertListsContents(fixture);
+  }
+}
