@@ -13,6 +13,7 @@ import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +41,7 @@ final class ImportScan {
   private static final int MAX_COMMIT_ATTEMPTS = 4;
   private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Consecutive pages that the store showed after the timestamp {@code since}. */
   private record Batch(ListPage listing, long since) {}
@@ -112,9 +114,8 @@ final class ImportScan {
 
   private CompletableFuture<Batch> listBatch(ListRequest request) {
     List<ListPage> pages = new ArrayList<>();
-    return context
-        .index()
-        .takeTimestamp()
+    return awaitSnapshotTransfers()
+        .thenCompose(unused -> context.index().takeTimestamp())
         .thenCompose(
             since ->
                 ListPages.visit(
@@ -125,6 +126,19 @@ final class ImportScan {
                           return completedFuture(pages.size() < MAX_PAGES_PER_BATCH);
                         })
                     .thenApply(unused -> new Batch(ListPage.concatenate(pages), since)));
+  }
+
+  /**
+   * A requested import would truncate the log before a large snapshot has arrived, so that its
+   * replica never catches up. A hold does not wait, because it blocks copies.
+   */
+  private CompletableFuture<Void> awaitSnapshotTransfers() {
+    boolean requested = Table.IMPORT.contains(row.address().key());
+    return Futures.repeatWhile(
+        () ->
+            requested && context.index().isSendingSnapshot()
+                ? context.scheduler().sleep(SNAPSHOT_POLL_INTERVAL).thenApply(unused -> true)
+                : completedFuture(false));
   }
 
   private CompletableFuture<Void> importBatch(Batch batch) {

@@ -46,6 +46,11 @@ public interface Leadership {
     return confirm();
   }
 
+  /** Returns whether a follower is receiving a snapshot, or has just received one. */
+  default boolean isSendingSnapshot() {
+    return false;
+  }
+
   /** Ends this leadership, so that the group elects a leader for a new term. */
   void stepDown();
 

@@ -80,6 +80,11 @@ final class RaftLeadership implements Leadership {
   }
 
   @Override
+  public boolean isSendingSnapshot() {
+    return replica.isSendingSnapshot();
+  }
+
+  @Override
   public RowReader getRows() {
     return rows;
   }

@@ -381,9 +381,13 @@ final class Replica implements RpcFactoryAdapter.Sender {
     return stateMachine.getChecksum(index);
   }
 
+  boolean isSendingSnapshot() {
+    return System.nanoTime() - logHoldEndNanos < 0;
+  }
+
   /** A snapshot frees the log only up to the previous one, so one is due every half log. */
   boolean needsSnapshot(long configuredLogBytes) {
-    int factor = System.nanoTime() - logHoldEndNanos < 0 ? LOG_HOLD_FACTOR : 1;
+    int factor = isSendingSnapshot() ? LOG_HOLD_FACTOR : 1;
     long logBytes = factor * configuredLogBytes;
     GroupState state = host.log().getState(groupId);
     long snapshotIndex = stateMachine.getLastSnapshotId().getIndex();

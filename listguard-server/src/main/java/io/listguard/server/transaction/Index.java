@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,7 @@ public final class Index {
   private final PartitionClient partitions;
   private final LayoutCache layouts;
   private final Committer committer;
+  private final BooleanSupplier isSendingSnapshot;
   private final DirectoryReader directories;
   private final DirectorySplitter splitter;
   private final NumberAllocator numbers = new NumberAllocator();
@@ -41,13 +43,15 @@ public final class Index {
       TimestampSource timestamps,
       PartitionClient partitions,
       LayoutCache layouts,
-      Committer committer) {
+      Committer committer,
+      BooleanSupplier isSendingSnapshot) {
     this.config = config;
     this.sequencer = sequencer;
     this.timestamps = timestamps;
     this.partitions = partitions;
     this.layouts = layouts;
     this.committer = committer;
+    this.isSendingSnapshot = isSendingSnapshot;
     this.directories = new DirectoryReader(partitions, layouts);
     this.splitter =
         new DirectorySplitter(
@@ -128,6 +132,11 @@ public final class Index {
         .thenCompose(
             timestamp -> directories.getSlots(directoryId, List.of(), timestamp, timestamp))
         .thenApply(unused -> true);
+  }
+
+  /** Returns whether a replica of a partition that this node leads is being rebuilt. */
+  public boolean isSendingSnapshot() {
+    return isSendingSnapshot.getAsBoolean();
   }
 
   DirectorySplitter getSplitter() {

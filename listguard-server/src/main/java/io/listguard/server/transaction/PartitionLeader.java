@@ -71,6 +71,10 @@ final class PartitionLeader {
             });
   }
 
+  boolean isSendingSnapshot() {
+    return leadership.isSendingSnapshot();
+  }
+
   void start() {
     Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance);
   }

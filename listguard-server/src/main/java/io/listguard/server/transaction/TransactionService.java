@@ -75,7 +75,15 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     partitionClient = new PartitionClient(scheduler, config, transport, timestamps);
     var layouts = new LayoutCache(config.partitionCount());
     var committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
-    index = new Index(config, sequencerClient, timestamps, partitionClient, layouts, committer);
+    index =
+        new Index(
+            config,
+            sequencerClient,
+            timestamps,
+            partitionClient,
+            layouts,
+            committer,
+            () -> partitionLeaders.values().stream().anyMatch(PartitionLeader::isSendingSnapshot));
     splitter = index.getSplitter();
     writeCounts = new AtomicLongArray(config.partitionCount());
   }
