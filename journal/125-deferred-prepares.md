@@ -29,9 +29,20 @@ One caller renames files between two directories. One run each, on a machine too
 | appends | 5.0 | 1.6 |
 | thread wake-ups | 144 | 66 |
 
+On 32 quiet vCPUs, commit 1c1a169 alternated with 3a0f6e4, three runs each. The latter also has the changes of entry 126; they were not timed apart.
+
+| operations per second | before | after |
+| --- | --- | --- |
+| rename a file, 1 caller | 250, 282, 247 | 396, 483, 376 |
+| rename a directory, 1 caller | 311, 299, 303 | 458, 628, 469 |
+| rename a file, 1,024 callers | 29,600, 37,400, 31,900 | 33,400, 36,200, 36,100 |
+| rename a directory, 1,024 callers | 28,900, 30,300, 29,000 | 28,300, 31,100, 28,400 |
+
+The prediction was 570 file renames a second, as for deletes. The remaining 0.8 ms is not explained.
+
 **Cost.** The first read of a renamed name waits for the append that resolves it. Renaming the same directory back and forth therefore still takes two appends each.
 
-**A failed first version**, which the table shows, postponed only the resolutions of deferred prepares. After one logged prepare, its resolution shared a batch with the
+**A failed first version**, which the table of counts shows, postponed only the resolutions of deferred prepares. After one logged prepare, its resolution shared a batch with the
 next prepare, which was then logged too, and so on: 37 appends for 45 transactions in the simulation. Postponing every small resolution on a quiet
 node gives at most 9, and 1.4 appends per rename.
 

@@ -17,6 +17,17 @@ when a caller renames or deletes what it has just written.
 That is 11 to 16 cores at 229,000 lookups/s, where 1,024 callers take 4.5 ms each, about two pacing intervals. So a round now starts as soon as it has 64 callers.
 The nightly cycle has about 30 in an interval, and stays paced.
 
+**Gain,** in the runs of entry 125. The round size cannot affect one caller, and the hops are removed only on a quiet node.
+
+| operations per second | before | after |
+| --- | --- | --- |
+| `getFileStatus`, 1 caller | 2,227, 2,154, 2,705 | 3,172, 2,088, 3,560 |
+| create, 1 caller | 314, 376, 383 | 365, 469, 412 |
+| delete, 1 caller | 442, 533, 508 | 534, 588, 611 |
+| mkdir, 1 caller | 555, 677, 592 | 548, 708, 648 |
+| `getFileStatus`, 256 callers | 101,000, 121,000, 113,000 | 146,000, 151,000, 142,000 |
+| `getFileStatus`, 1,024 callers | 183,000, 234,000, 231,000 | 310,000, 305,000, 289,000 |
+
 **No gain.** RocksDB's `get` into a reused array or a direct buffer took 1.9 to 2.3 µs, against 1.9 to 2.5 µs for the present call.
 
 **Not built.** SOFAJRaft wakes its replicators through a thread pool, which is 1 of the 17 hops of a mkdir. Running that task in the caller would
