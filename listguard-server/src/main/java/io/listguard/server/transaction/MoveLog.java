@@ -26,7 +26,7 @@ final class MoveLog {
   private volatile long floor;
 
   /** Records that moves up to {@code timestamp} may be missing. */
-  synchronized void raiseFloor(long timestamp) {
+  private void raiseFloor(long timestamp) {
     floor = Math.max(floor, timestamp);
   }
 
@@ -38,6 +38,27 @@ final class MoveLog {
       raiseFloor(oldest.getTimestamp());
       lastMoveTimestamps.remove(toKey(oldest.getDirectoryId()), oldest.getTimestamp());
     }
+  }
+
+  /** Adds the moves of {@code grant} to a log that is complete up to {@code knownTimestamp}. */
+  synchronized void addMoves(TimestampGrant grant, long knownTimestamp) {
+    if (grant.getMovesAfter() > knownTimestamp) {
+      raiseFloor(grant.getMovesAfter());
+    }
+    grant.getMovesList().forEach(this::add);
+  }
+
+  /** Returns the last {@code maxCount} moves of {@code earlier} and {@code later}. */
+  static TimestampGrant appendMoves(
+      TimestampGrant earlier, List<DirectoryMove> later, int maxCount) {
+    List<DirectoryMove> all = new ArrayList<>(earlier.getMovesList());
+    all.addAll(later);
+    int droppedCount = Math.max(0, all.size() - maxCount);
+    return TimestampGrant.newBuilder()
+        .setMovesAfter(
+            droppedCount == 0 ? earlier.getMovesAfter() : all.get(droppedCount - 1).getTimestamp())
+        .addAllMoves(all.subList(droppedCount, all.size()))
+        .build();
   }
 
   boolean isUnmoved(long directoryId, long since) {

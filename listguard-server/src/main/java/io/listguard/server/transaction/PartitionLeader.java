@@ -83,10 +83,12 @@ final class PartitionLeader {
     if (!registered) {
       return sequencer
           .registerTerm(term)
-          .thenAccept(
+          .thenCompose(
               response -> {
                 writer.recoverPrepares(response.getRegistration().getCommittedPreparesList());
                 registered = true;
+                // The previous leader may have died as the coordinator of locks in this partition.
+                return runMaintenance();
               });
     }
     writer.submitDeferredResolves(/* background= */ true);

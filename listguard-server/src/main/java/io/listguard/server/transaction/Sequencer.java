@@ -46,6 +46,9 @@ final class Sequencer {
   private static final long MAX_ADVANCE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final ByteString STATE_KEY = Table.SEQUENCER_STATE.newKey().build();
 
+  /** A node that missed no more moves than this keeps its path cache when the leader changes. */
+  private static final int STORED_MOVE_COUNT = 32;
+
   private record Command(
       Function<SequencerBatch, PeerResponse> action, Waiter<PeerResponse> waiter) {}
 
@@ -69,6 +72,12 @@ final class Sequencer {
     this.config = config;
     RowReader rows = leadership.getRows();
     state = Rows.parse(SequencerState.parser(), rows.get(STATE_KEY));
+    if (!state.hasRecentMoves()) {
+      var unknown =
+          TimestampGrant.newBuilder().setMovesAfter(state.getBaseTimestamp() + RANGE_SIZE);
+      state = state.toBuilder().setRecentMoves(unknown).build();
+    }
+    moves.addMoves(state.getRecentMoves(), 0);
     KeyBuilder termKeys = Table.PARTITION_TERM.newKey();
     rows.scan(
         termKeys.build(),
@@ -175,6 +184,7 @@ final class Sequencer {
   private void appendNextBatch() {
     List<Command> commands = new ArrayList<>();
     SequencerBatch batch;
+    TimestampGrant recentMoves;
     synchronized (this) {
       while (!queue.isEmpty() && commands.size() < MAX_BATCH_SIZE) {
         commands.add(queue.remove());
@@ -186,19 +196,21 @@ final class Sequencer {
       long now = scheduler.nanoTime();
       long advance = Math.max(RANGE_SIZE, Math.min(now - lastBatchNanos, MAX_ADVANCE_NANOS));
       lastBatchNanos = now;
+      recentMoves = state.getRecentMoves();
       batch =
           new SequencerBatch(
               leadership.getRows(), moves, state.getBaseTimestamp() + advance, state.getHorizon());
-      if (!ready) {
-        moves.raiseFloor(batch.getNextTimestamp());
-      }
     }
     List<PeerResponse> responses = new ArrayList<>();
     Futures.addCallback(
         Futures.call(
             () -> {
               commands.forEach(command -> responses.add(command.action().apply(batch)));
-              SequencerState newState = batch.advanceHorizon(config.historyRetention());
+              SequencerState newState =
+                  batch.advanceHorizon(config.historyRetention()).toBuilder()
+                      .setRecentMoves(
+                          MoveLog.appendMoves(recentMoves, batch.getMoves(), STORED_MOVE_COUNT))
+                      .build();
               RowBatch writes = batch.getWrites();
               writes.put(STATE_KEY, newState.toByteString());
               return leadership.append(writes).thenRun(() -> publish(batch, newState));

@@ -105,10 +105,7 @@ final class TimestampSource {
   }
 
   private void accept(TimestampGrant grant) {
-    if (grant.getMovesAfter() > latestTimestamp) {
-      moves.raiseFloor(grant.getMovesAfter());
-    }
-    grant.getMovesList().forEach(moves::add);
+    moves.addMoves(grant, latestTimestamp);
     grant.getTermsList().forEach(term -> terms.put(term.getPartition(), term));
     horizon = grant.getHorizon();
     latestTimestamp = grant.getTimestamp();
