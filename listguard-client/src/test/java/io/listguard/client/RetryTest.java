@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.client.FakeIndex.Fault;
 import io.listguard.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,20 @@ class RetryTest {
 
     assertThat(awaitFailure(putFile())).contains(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(index.attemptCount).isBetween(4, 5);
+  }
+
+  @Test
+  void callsAvoidANodeAsSoonAsItRefusesAConnection() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    List<Integer> triedNodes = new ArrayList<>();
+    index.faultOfNode =
+        node -> {
+          triedNodes.add(node);
+          return node == triedNodes.get(0) ? Fault.CONNECTION_REFUSED : Fault.NONE;
+        };
+
+    assertThat(awaitFailure(CompletableFuture.allOf(putFile(), putFile()))).isEmpty();
+    assertThat(triedNodes).containsOnlyOnce(triedNodes.get(0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcChannel;
+import io.listguard.protocol.rpc.RpcException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.ErrorCode;
@@ -109,13 +110,19 @@ final class RetriedCall {
     Futures.addCallback(
         channels.get(node).call(RpcService.CLIENT, attempt, Response.parser(), timeout),
         reply -> handleReply(node, reply),
-        cause ->
-            handleFailure(
-                node,
-                cause instanceof RequestException refusal
-                    ? refusal.getFailure()
-                    : new RequestException(ErrorCode.OUTCOME_UNKNOWN, cause.toString())
-                        .getFailure()));
+        cause -> {
+          // No call may succeed before an election ends, and each would try this node first.
+          if (node == firstNode
+              && cause instanceof RpcException e
+              && e.getCode() == ErrorCode.UNAVAILABLE) {
+            sender.preferNode(channels.get((node + 1) % nodeCount));
+          }
+          handleFailure(
+              node,
+              cause instanceof RequestException refusal
+                  ? refusal.getFailure()
+                  : new RequestException(ErrorCode.OUTCOME_UNKNOWN, cause.toString()).getFailure());
+        });
   }
 
   private void handleReply(int node, RpcMessage<Response> reply) {

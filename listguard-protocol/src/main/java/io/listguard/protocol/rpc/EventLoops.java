@@ -35,6 +35,13 @@ public final class EventLoops implements AutoCloseable {
   private static final boolean USE_EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup group;
+
+  /**
+   * Netty's epoll transport accepts one connection per iteration of a loop. A busy loop would take
+   * seconds over the clients of a failed node (journal/038-failover-at-peak.md).
+   */
+  private final EventLoopGroup acceptor;
+
   private final Map<EventLoop, TimeoutTicker> tickers = new ConcurrentHashMap<>();
   private final Map<EventLoop, LargeReplyQueue> largeReplies = new ConcurrentHashMap<>();
 
@@ -44,11 +51,15 @@ public final class EventLoops implements AutoCloseable {
   }
 
   public EventLoops(String name, int threadCount) {
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory(name, /* daemon= */ true),
-            USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = createGroup(name, threadCount);
+    acceptor = createGroup(name + "-accept", 1);
+  }
+
+  private static EventLoopGroup createGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, /* daemon= */ true),
+        USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Returns the JVM-wide instance, which must not be closed. Its threads start on first use. */
@@ -92,7 +103,7 @@ public final class EventLoops implements AutoCloseable {
         };
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(group)
+            .group(acceptor, group)
             .channelFactory((ChannelFactory<ServerChannel>) EventLoops::createServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -113,6 +124,8 @@ public final class EventLoops implements AutoCloseable {
   /** Closes every connection and waits for the threads to end. */
   @Override
   public void close() {
-    group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    for (EventLoopGroup loops : List.of(acceptor, group)) {
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
   }
 }

@@ -11,8 +11,11 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -246,6 +250,31 @@ class RpcTest {
     release.complete(null);
     CompletableFuture.allOf(first, second).join();
     assertThat(sendText(channel, large).join()).isEqualTo(large);
+  }
+
+  @Test
+  void acceptsConnectionsWhileEveryLoopIsBlocked() throws IOException {
+    var acceptedCount = new AtomicInteger();
+    var listener =
+        serverLoops.openListener(HostAndPort.fromParts("127.0.0.1", 0), null, socket -> {});
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object socket) {
+                context.fireChannelRead(socket);
+                acceptedCount.incrementAndGet();
+              }
+            });
+    var blocking = sendText(openChannel("node"), "block event loop");
+    await().until(() -> handledRequests.contains("block event loop"));
+    for (int i = 0; i < 100; i++) {
+      SocketChannel.open(listener.localAddress()).close();
+    }
+
+    await().until(() -> acceptedCount.get() == 100);
+    assertThat(blocking).isNotDone();
   }
 
   @Test
