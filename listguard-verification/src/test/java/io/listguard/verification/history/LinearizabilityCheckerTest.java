@@ -167,6 +167,32 @@ class LinearizabilityCheckerTest {
         .contains(Violation.Kind.INCONCLUSIVE);
   }
 
+  /** After the batch, each unknown put could apply again, and their subsets exceed the limit. */
+  @Test
+  void doesNotSearchUnknownAttemptsThatWereRepeated() {
+    addSequential(new Call.CreateDirectory("/s"), APPLIED);
+    List<Call.Mutation> renames = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      addSequential(new Call.Put("/s/" + i, FIRST, false), new Result.Unknown());
+      addFiles("/s/" + i);
+      renames.add(new Call.Rename("/s/" + i, "/" + i, false));
+    }
+    addSequential(new Call.AtomicBatch(renames), APPLIED);
+    addSequential(new Call.Delete("/0", false), new Result.Unknown());
+    addSequential(new Call.Delete("/0", false), ABSENT);
+    addSequential(new Call.ListDirectory("/s", false), createListing());
+    assertThat(LinearizabilityChecker.checkHistory(operations, 1000)).isEmpty();
+  }
+
+  @Test
+  void allowsRepeatedAttemptToApplyAfterItsRepetitionButOnlyOnce() {
+    addSequential(new Call.Put("/f", FIRST, false), new Result.Unknown());
+    addFiles("/f");
+    addSequential(new Call.Delete("/f", false), APPLIED);
+    addSequential(new Call.Delete("/f", false), APPLIED);
+    assertWrong(new Call.Delete("/f", false), APPLIED, "NOT_FOUND");
+  }
+
   private void startDirectoryRename() {
     addSequential(new Call.CreateDirectory("/s"), APPLIED);
     addFiles("/s/1", "/s/2");
