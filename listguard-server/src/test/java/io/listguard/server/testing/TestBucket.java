@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,6 +40,7 @@ public final class TestBucket {
   private final InMemoryObjectStore store;
   private final Map<String, String> contentsByEtag = new HashMap<>();
   private final Map<String, Duration> listingDelays = new HashMap<>();
+  private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
   private boolean faulty;
   private double delayRate;
   private boolean boundViolated;
@@ -65,6 +67,7 @@ public final class TestBucket {
             var request = (ListRequest) arguments[0];
             arguments[0] = request.withMaxKeys(Math.min(request.maxKeys(), maxPageSize));
           }
+          callListener.accept(method, arguments);
           boolean delayed =
               faulty
                   && method.getName().matches("(copy|put|delete).*")
@@ -79,6 +82,11 @@ public final class TestBucket {
               .thenCompose(this::delayRandomly)
               .whenCompleteAsync((value, failure) -> {}, scheduler);
         });
+  }
+
+  /** {@code listener} gets each call of a connected process, before any delay. */
+  public void setCallListener(BiConsumer<Method, Object[]> listener) {
+    callListener = listener;
   }
 
   /** Sets the probability that any request, and also that any reply, is delayed. */
