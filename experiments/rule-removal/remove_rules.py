@@ -9,6 +9,7 @@ import argparse
 import os
 import re
 import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -83,7 +84,9 @@ def run_without_rule(rule: Rule, seeds: range) -> str:
             capture_output=True,
             text=True,
         )
-    if failure := re.search(r"Seed (\d+) failed: (\w+)", run.stdout):
+    if failure := re.search(r"Seed (\d+) failed: (\w+).{0,300}", run.stdout):
+        # Shows whether the seed failed for the reason that the rule exists.
+        print(f"{rule.name}: {failure[0]}", file=sys.stderr)
         result = f"{seeds.index(int(failure[1])) + 1} | `{failure[2]}`"
     elif run.returncode == 0:
         result = f"over {len(seeds)} | none"

@@ -11,6 +11,7 @@ public final class SimulatedProcess implements Scheduler {
 
   private final SimulatedScheduler world;
   private final long clockOffsetNanos;
+  private long wallClockOffsetMillis;
   private long pauseEndNanos;
   private long isolationEndNanos;
   private double stallRate;
@@ -23,6 +24,10 @@ public final class SimulatedProcess implements Scheduler {
 
   public void kill() {
     alive = false;
+  }
+
+  public void setWallClockOffset(Duration offset) {
+    wallClockOffsetMillis = offset.toMillis();
   }
 
   public void pause(Duration duration) {
@@ -92,7 +97,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public long currentTimeMillis() {
-    return world.currentTimeMillis();
+    return world.currentTimeMillis() + wallClockOffsetMillis;
   }
 
   @Override

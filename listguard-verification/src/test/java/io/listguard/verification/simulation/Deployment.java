@@ -30,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 
 /** The real services of three index nodes, and real clients, on the simulated network and store. */
 final class Deployment {
@@ -51,6 +52,8 @@ final class Deployment {
   final OutcomeResolver outcomes;
   final MessageGates gates = new MessageGates();
   private final Settings settings;
+  private IntUnaryOperator partitionRoute = IntUnaryOperator.identity();
+  private int maxPageSize = ObjectStore.MAX_KEYS_PER_REQUEST;
 
   Deployment(
       SimulatedScheduler world,
@@ -58,17 +61,38 @@ final class Deployment {
       Duration lag,
       Duration longestRequest,
       Settings nodeSettings) {
-    this.world = world;
-    this.bucket = bucket;
-    settings =
+    this(
+        world,
+        bucket,
         nodeSettings
             .with(NodeSettings.INCARNATION, "1")
             .with(NodeSettings.PARTITION_COUNT, String.valueOf(SimulatedCluster.PARTITION_COUNT))
             .with(NodeSettings.HISTORY_RETENTION, Units.formatDuration(HISTORY_RETENTION))
             .with(NodeSettings.LAG_BOUND, Units.formatDuration(lag))
-            .with(NodeSettings.LONGEST_REQUEST, Units.formatDuration(longestRequest));
+            .with(NodeSettings.LONGEST_REQUEST, Units.formatDuration(longestRequest)));
+  }
+
+  private Deployment(SimulatedScheduler world, TestBucket bucket, Settings settings) {
+    this.world = world;
+    this.bucket = bucket;
+    this.settings = settings;
     cluster = new SimulatedCluster<>(world, this::startNode);
     outcomes = new OutcomeResolver(world, cluster);
+  }
+
+  /** Starts a cluster with another incarnation on the same bucket. */
+  Deployment startSecondCluster() {
+    return new Deployment(world, bucket, settings.with(NodeSettings.INCARNATION, "2"));
+  }
+
+  /** {@code route} maps the node that a partition request is for to the node that receives it. */
+  void setPartitionRoute(IntUnaryOperator route) {
+    partitionRoute = route;
+  }
+
+  /** Makes the store return fewer keys than a LIST asks for, as S3 may. */
+  void setMaxPageSize(int keyCount) {
+    maxPageSize = keyCount;
   }
 
   private SimulatedCluster.Node<RequestHandler> startNode(
@@ -79,13 +103,19 @@ final class Deployment {
             process,
             (peerId, request, timeout) ->
                 gates.sendRequest(
-                    process, describeRequest(request), () -> peers.call(peerId, request, timeout)),
+                    process,
+                    describeRequest(request),
+                    () -> peers.call(findReceiver(peerId, request), request, timeout)),
             () -> SimulatedCluster.NODE_IDS,
             connectStore(process),
             new SimpleMeterRegistry());
     process.execute(services::start);
     return new SimulatedCluster.Node<>(
         process, services.getTransactions(), services.createHandler(handler -> handler));
+  }
+
+  private int findReceiver(int peerId, PeerRequest request) {
+    return request.hasPartition() ? partitionRoute.applyAsInt(peerId) : peerId;
   }
 
   private static Message describeRequest(PeerRequest request) {
@@ -101,6 +131,9 @@ final class Deployment {
         ObjectStore.class,
         (proxy, method, arguments) -> {
           Object target = arguments == null ? "" : arguments[0];
+          if (target instanceof ListRequest listing && listing.maxKeys() > maxPageSize) {
+            arguments[0] = listing.withMaxKeys(maxPageSize);
+          }
           String key =
               target instanceof ListRequest listing
                   ? listing.prefix()

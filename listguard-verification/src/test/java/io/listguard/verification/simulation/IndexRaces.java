@@ -1,6 +1,7 @@
 package io.listguard.verification.simulation;
 
 import static io.listguard.verification.simulation.RaceDriver.CLIENT_NODE;
+import static io.listguard.verification.simulation.RaceDriver.EXPIRY_TIME;
 import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
@@ -28,16 +29,18 @@ record IndexRaces(RaceDriver driver) {
       Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM);
   private static final Message RESOLVE = Message.ofKind(PartitionRequest.BodyCase.RESOLVE);
 
-  /** Old results and outcomes are deleted in steps, so this exceeds the retention by far. */
-  private static final Duration EXPIRY_TIME = Deployment.HISTORY_RETENTION.plusSeconds(50);
-
-  /** A mutation's first attempt arrives after its retry was applied and then undone. */
+  /** A mutation's first attempt arrives after its retry was answered, and could apply. */
   void delayClientRequest() {
     String path = driver.paths.get(0);
+    boolean split = driver.takeVariantBit();
+    boolean refused = driver.takeVariantBit();
+    if (refused) {
+      driver.runCalls(new Call.CreateDirectory(path));
+    }
     Gate firstAttempt = driver.gates.delayNext(MUTATION);
     driver.runCalls(new Call.CreateDirectory(path), new Call.Delete(path, false));
     driver.awaitMessages(firstAttempt);
-    if (driver.takeVariantBit()) {
+    if (split) {
       driver.splitRoot();
     } else {
       driver.world.runFor(EXPIRY_TIME);
@@ -65,15 +68,25 @@ record IndexRaces(RaceDriver driver) {
     outcomes.releaseMessages();
   }
 
+  /** A commit arrives after its transaction was aborted, and the record of that was deleted. */
+  void delayCommit() {
+    Gate commit = suspendRenameBeforeCommit();
+    driver.world.runFor(EXPIRY_TIME);
+    commit.releaseMessages();
+  }
+
   /** A split starts between a transaction's prepare and its commit. */
   void commitDuringSplit() {
-    driver.assignLeaders(1, 1);
-    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
-    Gate commit =
-        driver.suspendCalls(
-            COMMIT, new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+    Gate commit = suspendRenameBeforeCommit();
     driver.splitRoot();
     commit.releaseMessages();
+  }
+
+  private Gate suspendRenameBeforeCommit() {
+    driver.assignLeaders(1, 1);
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    return driver.suspendCalls(
+        COMMIT, new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
   }
 
   /** Pairs of directories are renamed into each other, and all commits arrive together. */
@@ -126,6 +139,19 @@ record IndexRaces(RaceDriver driver) {
     driver.startCalls(new Call.Lookup(source), new Call.Lookup(destination));
     driver.awaitMessages(registration);
     registration.releaseMessages();
+  }
+
+  /** A read for the new leader reaches the deposed one, as after a reuse of its address. */
+  void misdeliverRead() {
+    String path = driver.paths.get(0);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.movePartitions(2);
+    driver.startCalls(new Call.CreateDirectory(path));
+    driver.awaitCalls();
+    driver.deployment.setPartitionRoute(nodeId -> 1);
+    driver.startCalls(new Call.Lookup(path));
+    driver.awaitRoundTrips();
+    driver.deployment.setPartitionRoute(nodeId -> nodeId);
   }
 
   /** A write reaches a node that leads again, while the registry still names its predecessor. */

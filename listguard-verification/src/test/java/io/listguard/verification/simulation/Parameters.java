@@ -1,6 +1,7 @@
 package io.listguard.verification.simulation;
 
 import io.listguard.common.Settings;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.NodeSettings;
 import io.listguard.simulator.LagMode;
 import java.time.Duration;
@@ -29,7 +30,8 @@ record Parameters(
     double messageDelayRate,
     double stallRate,
     double storeDelayRate,
-    boolean storeErrors) {
+    boolean storeErrors,
+    int maxPageSize) {
   enum Profile {
     /** The store keeps its bounds, and directories start merged. */
     MERGED,
@@ -69,12 +71,20 @@ record Parameters(
         /* messageDelayRate= */ drawOne(random, 0.0, 0.003, 0.03),
         /* stallRate= */ drawOne(random, 0.0, 0.0002, 0.002),
         /* storeDelayRate= */ drawOne(random, 0.0, 0.03, 0.2),
-        /* storeErrors= */ random.nextBoolean());
+        /* storeErrors= */ random.nextBoolean(),
+        /* maxPageSize= */ race.isPresent() || random.nextInt(4) > 0
+            ? ObjectStore.MAX_KEYS_PER_REQUEST
+            : drawOne(random, 1, 2));
   }
 
   Settings toNodeSettings() {
     return Settings.of(
-            "simulation", Map.of("reconciler.copy-delay-percent", String.valueOf(copyDelayPercent)))
+            "simulation",
+            Map.of(
+                "reconciler.copy-delay-percent",
+                String.valueOf(copyDelayPercent),
+                "reconciler.max-single-copy-size",
+                "5MiB"))
         .with(NodeSettings.SPLIT_THRESHOLD, String.valueOf(splitThreshold));
   }
 

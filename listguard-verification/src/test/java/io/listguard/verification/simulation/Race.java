@@ -1,5 +1,6 @@
 package io.listguard.verification.simulation;
 
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -26,7 +27,17 @@ enum Race {
   LATE_APPEND_REPLY,
   LATE_SWITCH,
   LATE_DELETE,
-  FAILED_RESOLUTION;
+  FAILED_RESOLUTION,
+  MISDELIVERED_READ,
+  EXPIRED_COMMIT,
+  EXPIRED_OBSERVATION,
+  OBSERVATION_OF_PURGED_DIRECTORY,
+  REPLACED_COPY_SOURCE,
+  MULTIPART_COPY,
+  SHADOWED_OBJECT,
+  LATE_IMPORT_CHECK,
+  DIRECT_WRITE_AFTER_LISTINGS,
+  SECOND_CLUSTER;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -43,6 +54,7 @@ enum Race {
   void runScript(RaceDriver driver) {
     var index = new IndexRaces(driver);
     var store = new StoreRaces(driver);
+    var producer = new ProducerRaces(driver);
     switch (this) {
       case LATE_CLIENT_REQUEST -> index.delayClientRequest();
       case LATE_RESOLUTION -> index.delayResolution();
@@ -51,12 +63,12 @@ enum Race {
       case LATE_UPLOAD_COMMIT -> index.delayUploadCommit();
       case REPEATED_UPLOAD_COMMIT -> index.repeatUploadCommit();
       case OBSERVATION_DURING_OVERWRITE -> store.observeDuringOverwrite();
-      case OBSERVATION_BEFORE_PRUNE -> store.observeBeforePrune();
+      case OBSERVATION_BEFORE_PRUNE -> store.observeBeforePrune(Duration.ZERO);
       case OBSERVATION_OF_REUSED_PREFIX -> store.observeReusedPrefix();
       case LATE_HOLD_SCAN -> store.delayHoldScan();
       case LATE_CLAIM -> store.delayClaim();
-      case FOREIGN_OVERWRITE -> store.overwriteOwnedObject();
-      case OBJECT_MISSING_DURING_IMPORT -> store.hideObjectDuringImport();
+      case FOREIGN_OVERWRITE -> producer.overwriteOwnedObject();
+      case OBJECT_MISSING_DURING_IMPORT -> producer.hideObjectDuringImport();
       case SWAPPED_PATHS -> store.swapPaths();
       case TWO_COPIES_OF_ONE_FILE -> store.copyFileTwice();
       case CROSSED_RENAMES -> index.commitCrossedRenames();
@@ -64,6 +76,16 @@ enum Race {
       case LATE_SWITCH -> store.delaySwitch();
       case LATE_DELETE -> store.applyDeleteLate();
       case FAILED_RESOLUTION -> index.readDuringFailedResolution();
+      case MISDELIVERED_READ -> index.misdeliverRead();
+      case EXPIRED_COMMIT -> index.delayCommit();
+      case EXPIRED_OBSERVATION -> store.observeBeforePrune(RaceDriver.EXPIRY_TIME);
+      case OBSERVATION_OF_PURGED_DIRECTORY -> store.observePurgedDirectory();
+      case REPLACED_COPY_SOURCE -> producer.replaceCopySource();
+      case MULTIPART_COPY -> store.copyInParts();
+      case SHADOWED_OBJECT -> producer.writeShadowedObject();
+      case LATE_IMPORT_CHECK -> producer.delayImportCheck();
+      case DIRECT_WRITE_AFTER_LISTINGS -> producer.writeAfterListings();
+      case SECOND_CLUSTER -> producer.startSecondCluster();
     }
   }
 }

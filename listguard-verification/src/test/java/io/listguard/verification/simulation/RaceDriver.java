@@ -33,6 +33,9 @@ final class RaceDriver {
 
   static final String STAGING_PREFIX = ".listguard/staging/";
 
+  /** Old results and outcomes are deleted in steps, so this exceeds the retention by far. */
+  static final Duration EXPIRY_TIME = Deployment.HISTORY_RETENTION.plusSeconds(50);
+
   private static final int CLIENT_ID = 1000;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
 

@@ -65,6 +65,10 @@ final class SimulatedFaults {
     bucket.setFaulty(parameters.storeErrors());
     bucket.setDelayRate(parameters.storeDelayRate());
     forEachNode(node -> node.setStallRate(parameters.stallRate()));
+    forEachNode(
+        node ->
+            node.setWallClockOffset(
+                Duration.ofSeconds(Parameters.drawOne(random, 0, 0, -60, 60, -86_400, 86_400))));
     while (random.nextInt(100) < parameters.faultPercent()) {
       world.runFor(Parameters.drawDuration(random, 10, 50, 2000));
       injectFault(

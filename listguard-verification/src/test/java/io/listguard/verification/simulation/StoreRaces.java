@@ -1,13 +1,15 @@
 package io.listguard.verification.simulation;
 
+import static io.listguard.verification.simulation.RaceDriver.EXPIRY_TIME;
 import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.server.transaction.Table;
 import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Content;
 import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
@@ -54,8 +56,8 @@ final class StoreRaces {
     read.releaseMessages();
   }
 
-  /** LISTs show a file, and their replies arrive after its tombstone was pruned. */
-  void observeBeforePrune() {
+  /** LISTs show a file, and their replies arrive {@code delay} after its tombstone was pruned. */
+  void observeBeforePrune(Duration delay) {
     driver.addStoreFiles(driver.takeVariantBit() ? path : path + "/a");
     Gate replies =
         driver.suspendCalls(
@@ -66,7 +68,25 @@ final class StoreRaces {
                 : new Call.CreateDirectory(path));
     driver.runCalls(new Call.Delete(path, true));
     driver.awaitPrunes();
+    driver.world.runFor(delay);
     replies.releaseMessages();
+  }
+
+  /** A LIST under a deleted directory arrives after the index has dropped all rows about it. */
+  void observePurgedDirectory() {
+    driver.addStoreFiles(path + "/a/a");
+    driver.runCalls(new Call.Rename(path, otherPath, false));
+    Gate listing =
+        driver.suspendCalls(
+            Message.ofListing(key + "/a/"), new Call.ListDirectory(otherPath + "/a", false));
+    driver.runCalls(
+        new Call.Delete(otherPath, true),
+        new Call.CreateDirectory(path),
+        new Call.CreateDirectory(path + "/a"),
+        driver.generatePut(path + "/a/a.b"));
+    driver.waitUntil(() -> driver.hasObject(key + "/a/a.b"));
+    driver.world.runFor(EXPIRY_TIME);
+    listing.releaseMessages();
   }
 
   /** LISTs of a renamed directory's backing prefix arrive after a new directory has taken it. */
@@ -161,33 +181,12 @@ final class StoreRaces {
     driver.awaitPrunes();
   }
 
-  /** Another producer replaces a file's object just before the file is deleted. */
-  void overwriteOwnedObject() {
-    driver.addStoreFiles(path);
-    driver.importRoot();
-    driver.producer.writeForeignObject(key);
-    driver.world.runFor(Duration.ofSeconds(1));
-    driver.runCalls(new Call.Delete(path, false));
-    driver.watchNamespace(2);
-  }
-
-  /** The store omits an adopted object from an import's first check, or a copy from both. */
-  void hideObjectDuringImport() {
-    Call.Put put = driver.generatePut(path);
-    boolean copied = driver.takeVariantBit();
-    if (copied) {
-      driver.runCalls(put);
-    } else {
-      driver.producer.writeObject(key, put.content());
-      driver.inspector.history().addExisting(put);
-    }
-    driver.importRoot();
-    driver.deployment.bucket.deleteObject(key);
-    driver.inspector.startImport();
-    driver.waitUntil(() -> driver.deployment.cluster.countRows(Table.SLOT_TASK) > 0);
-    driver.watchNamespace(copied ? 4 : 0);
-    driver.producer.writeObject(key, put.content());
-    driver.inspector.awaitConvergence();
+  /** A file is copied in parts, which gives the copy another ETag than its source has. */
+  void copyInParts() {
+    var content = new Content(driver.world.getRandom().nextLong(), ObjectStore.MIN_PART_BYTES + 1);
+    driver.runCalls(new Call.Put(path, content, false));
+    driver.waitUntil(() -> driver.listObjects(STAGING_PREFIX).isEmpty());
+    driver.runCalls(new Call.Read(path), new Call.Delete(path, false));
   }
 
   /** Each of two files occupies the other's natural key. */

@@ -1,0 +1,111 @@
+package io.listguard.verification.simulation;
+
+import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
+import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
+
+import io.listguard.server.transaction.Table;
+import io.listguard.verification.history.Call;
+import io.listguard.verification.history.ClientCalls;
+import io.listguard.verification.simulation.MessageGates.Gate;
+import io.listguard.verification.simulation.MessageGates.Message;
+import java.time.Duration;
+
+/** The races with another producer, which changes the bucket directly. */
+final class ProducerRaces {
+  private static final int LISTING_COUNT = 40;
+
+  private final RaceDriver driver;
+  private final String path;
+  private final String key;
+
+  ProducerRaces(RaceDriver driver) {
+    this.driver = driver;
+    path = driver.paths.get(0);
+    key = path.substring(1);
+  }
+
+  /** Another producer replaces a file's object just before the file is deleted. */
+  void overwriteOwnedObject() {
+    driver.addStoreFiles(path);
+    driver.importRoot();
+    driver.producer.writeForeignObject(key);
+    driver.world.runFor(Duration.ofSeconds(1));
+    driver.runCalls(new Call.Delete(path, false));
+    driver.watchNamespace(2);
+  }
+
+  /** The store omits an adopted object from an import's first check, or a copy from both. */
+  void hideObjectDuringImport() {
+    Call.Put put = driver.generatePut(path);
+    boolean copied = driver.takeVariantBit();
+    hideObjectFromFirstCheck(put, copied);
+    driver.watchNamespace(copied ? 4 : 0);
+    driver.producer.writeObject(key, put.content());
+    driver.inspector.awaitConvergence();
+  }
+
+  /** A file is overwritten after an import's second check has missed its old object. */
+  void delayImportCheck() {
+    hideObjectFromFirstCheck(driver.generatePut(path), /* copied= */ false);
+    Gate reply = driver.suspendCalls(Message.ofListing(key).toReply());
+    driver.runCalls(driver.generatePut(path));
+    reply.releaseMessages();
+    driver.awaitRoundTrips();
+  }
+
+  private void hideObjectFromFirstCheck(Call.Put put, boolean copied) {
+    if (copied) {
+      driver.runCalls(put);
+    } else {
+      driver.producer.writeObject(key, put.content());
+      driver.inspector.history().addExisting(put);
+    }
+    driver.importRoot();
+    driver.deployment.bucket.deleteObject(key);
+    driver.inspector.startImport();
+    driver.waitUntil(() -> driver.deployment.cluster.countRows(Table.SLOT_TASK) > 0);
+  }
+
+  /** A file's staging object has other bytes while its first copy is attempted. */
+  void replaceCopySource() {
+    Call.Put put = driver.generatePut(TEMPORARY_PATH);
+    driver.runCalls(put);
+    String stagingKey = driver.listObjects(STAGING_PREFIX).get(0).key();
+    driver.producer.writeObject(stagingKey, driver.generatePut(path).content());
+    driver.world.runFor(driver.lag);
+    driver.runCalls(new Call.Rename(TEMPORARY_PATH, path, false));
+    driver.suspendCalls(new Message("copyObject", "", false)).releaseMessages();
+    driver.awaitRoundTrips();
+    driver.producer.writeObject(stagingKey, put.content());
+    driver.world.runFor(driver.lag);
+  }
+
+  /** An object has the name of a directory, which is then deleted. */
+  void writeShadowedObject() {
+    driver.producer.writeForeignObject(key);
+    driver.addStoreFiles(path + "/a");
+    driver.runCalls(new Call.Lookup(path), new Call.Delete(path, true));
+    driver.watchNamespace(4);
+  }
+
+  /** An object is added to a merged directory that was listed often. */
+  void writeAfterListings() {
+    for (int i = 0; i < LISTING_COUNT; i++) {
+      driver.runCalls(new Call.ListDirectory("/", false));
+    }
+    driver.watchNamespace(3);
+    driver.addStoreFiles(path);
+  }
+
+  /** A client of a second cluster on the same bucket tries to delete a file of the first. */
+  void startSecondCluster() {
+    driver.addStoreFiles(path);
+    Deployment.Client client =
+        driver
+            .deployment
+            .startSecondCluster()
+            .startClient(0, /* singleNode= */ false, Inspector.CALL_TIMEOUT);
+    driver.world.await(ClientCalls.executeCall(client.api(), new Call.Delete(path, false)));
+    driver.watchNamespace(4);
+  }
+}
