@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.StagedObject;
 import io.listguard.protocol.wire.Request;
+import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.SimulatedGroup;
 import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.SequencerRequest;
@@ -28,6 +29,9 @@ record IndexRaces(RaceDriver driver) {
   private static final Message REGISTER_TERM =
       Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM);
   private static final Message RESOLVE = Message.ofKind(PartitionRequest.BodyCase.RESOLVE);
+
+  /** Fixed by the disk format. */
+  private static final int DEFERRED_PREPARE_CAPACITY = 8;
 
   /** A mutation's first attempt arrives after its retry was answered, and could apply. */
   void delayClientRequest() {
@@ -152,6 +156,60 @@ record IndexRaces(RaceDriver driver) {
     driver.startCalls(new Call.Lookup(path));
     driver.awaitRoundTrips();
     driver.deployment.setPartitionRoute(nodeId -> nodeId);
+  }
+
+  /**
+   * A partition's leader crashes with as many unresolved commits as it may defer, or one more. An
+   * earlier commit, whose prepare it has logged, reaches the sequencer after them.
+   */
+  void crashWithUnloggedCommits() {
+    List<Call> renames = new ArrayList<>();
+    for (int i = DEFERRED_PREPARE_CAPACITY + (driver.takeVariantBit() ? 1 : 0); i > 0; i--) {
+      driver.runCalls(new Call.CreateDirectory("/source" + i));
+      renames.add(new Call.Rename("/source" + i, "/destination" + i, false));
+    }
+    Gate earlierCommit = suspendRenameBeforeCommit();
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(2)));
+    Gate resolutions = driver.suspendCalls(RESOLVE, renames.toArray(Call[]::new));
+    Gate earlierResolution = driver.gates.delayAll(RESOLVE::equals);
+    earlierCommit.releaseMessages();
+    driver.awaitCalls();
+    driver.deployment.cluster.restartNode(1);
+    resolutions.releaseMessages();
+    earlierResolution.releaseMessages();
+  }
+
+  /** A new sequencer leader has confirmed its leadership, but its first append has not returned. */
+  void readDuringFirstSequencerAppend() {
+    String path = driver.paths.get(0);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    // These move the write's timestamp far from the start of its range.
+    for (int i = 0; i < 30; i++) {
+      driver.runCalls(new Call.Lookup("/"));
+    }
+    driver.runCalls(driver.generatePut(path));
+    SimulatedGroup sequencer = driver.deployment.cluster.getGroups().get(0);
+    sequencer.setReplyDelay(Duration.ofMillis(500));
+    driver.world.schedule(Duration.ofMillis(3), () -> sequencer.setReplyDelay(Duration.ZERO));
+    driver.moveSequencer(CLIENT_NODE);
+    driver.startCalls(new Call.Lookup(path));
+  }
+
+  /** A read meets a lock on a node that still takes itself for the sequencer's leader. */
+  void askDeposedSequencer() {
+    String source = driver.paths.get(0);
+    String destination = driver.paths.get(1);
+    driver.assignLeaders(1, 1);
+    driver.runCalls(new Call.CreateDirectory(source));
+    // An isolation between two election rounds leaves the node its partitions.
+    Duration interval = SimulatedCluster.ELECTION_INTERVAL;
+    driver.world.runFor(interval.minusNanos(driver.world.nanoTime() % interval.toNanos() - 1));
+    driver.deployment.cluster.getNode(1).process().isolate(interval.minusMillis(1));
+    driver.moveSequencer(CLIENT_NODE);
+    Gate resolution = driver.suspendCalls(RESOLVE, new Call.Rename(source, destination, false));
+    driver.startCalls(new Call.Lookup(destination));
+    driver.awaitRoundTrips();
+    resolution.releaseMessages();
   }
 
   /** A write reaches a node that leads again, while the registry still names its predecessor. */

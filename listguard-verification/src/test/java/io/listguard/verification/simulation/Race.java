@@ -37,7 +37,11 @@ enum Race {
   SHADOWED_OBJECT,
   LATE_IMPORT_CHECK,
   DIRECT_WRITE_AFTER_LISTINGS,
-  SECOND_CLUSTER;
+  SECOND_CLUSTER,
+  EXPIRED_OBSERVATION_OF_OVERWRITE,
+  UNLOGGED_COMMITS,
+  NEW_SEQUENCER,
+  DEPOSED_SEQUENCER;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -62,7 +66,7 @@ enum Race {
       case UNREGISTERED_LEADER -> index.writeToUnregisteredLeader();
       case LATE_UPLOAD_COMMIT -> index.delayUploadCommit();
       case REPEATED_UPLOAD_COMMIT -> index.repeatUploadCommit();
-      case OBSERVATION_DURING_OVERWRITE -> store.observeDuringOverwrite();
+      case OBSERVATION_DURING_OVERWRITE -> store.observeDuringOverwrite(Duration.ZERO);
       case OBSERVATION_BEFORE_PRUNE -> store.observeBeforePrune(Duration.ZERO);
       case OBSERVATION_OF_REUSED_PREFIX -> store.observeReusedPrefix();
       case LATE_HOLD_SCAN -> store.delayHoldScan();
@@ -86,6 +90,12 @@ enum Race {
       case LATE_IMPORT_CHECK -> producer.delayImportCheck();
       case DIRECT_WRITE_AFTER_LISTINGS -> producer.writeAfterListings();
       case SECOND_CLUSTER -> producer.startSecondCluster();
+      // The record of the file's later switch to its copy must expire too.
+      case EXPIRED_OBSERVATION_OF_OVERWRITE ->
+          store.observeDuringOverwrite(RaceDriver.EXPIRY_TIME.plusMinutes(1));
+      case UNLOGGED_COMMITS -> index.crashWithUnloggedCommits();
+      case NEW_SEQUENCER -> index.readDuringFirstSequencerAppend();
+      case DEPOSED_SEQUENCER -> index.askDeposedSequencer();
     }
   }
 }

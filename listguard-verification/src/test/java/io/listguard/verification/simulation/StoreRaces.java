@@ -33,8 +33,11 @@ final class StoreRaces {
     sparePath = driver.paths.get(2);
   }
 
-  /** LISTs arrive between the delete of a file's old object and the copy of its new one. */
-  void observeDuringOverwrite() {
+  /**
+   * LISTs arrive between the delete of a file's old object and the copy of its new one. Their
+   * replies take {@code replyDelay}.
+   */
+  void observeDuringOverwrite(Duration replyDelay) {
     driver.addStoreFiles(path);
     driver.runCalls(new Call.CreateDirectory(otherPath));
     Message listing = Message.ofListing(key);
@@ -52,8 +55,12 @@ final class StoreRaces {
       driver.waitUntil(() -> driver.hasObject(key));
     }
     driver.world.runFor(driver.lag);
+    Gate replies = driver.gates.delayAll(listing.toReply()::equals);
     observations.releaseMessages();
     read.releaseMessages();
+    driver.awaitMessages(replies);
+    driver.world.runFor(replyDelay);
+    replies.releaseMessages();
   }
 
   /** LISTs show a file, and their replies arrive {@code delay} after its tombstone was pruned. */
