@@ -39,7 +39,10 @@ public final class SimulatedGroup {
     commitListeners.add(listener);
   }
 
-  /** Sets the time from when a batch is readable until its append completes. */
+  /**
+   * Sets the time from when a batch is readable until its append completes. A confirmation is not
+   * delayed.
+   */
   public void setReplyDelay(Duration delay) {
     replyDelay = delay;
   }
@@ -109,7 +112,9 @@ public final class SimulatedGroup {
                   if (committed) {
                     rows.apply(batch);
                   }
-                  process.schedule(replyDelay, () -> reply(result, committed));
+                  process.schedule(
+                      batch.getWrites().isEmpty() ? Duration.ZERO : replyDelay,
+                      () -> reply(result, committed));
                 });
           });
       return result;

@@ -183,15 +183,16 @@ record IndexRaces(RaceDriver driver) {
   void readDuringFirstSequencerAppend() {
     String path = driver.paths.get(0);
     driver.assignLeaders(CLIENT_NODE, 1);
-    // These move the write's timestamp far from the start of its range.
+    // The election opens a range, and the lookups move the write's timestamp far from its start.
+    driver.moveSequencer(CLIENT_NODE);
     for (int i = 0; i < 30; i++) {
       driver.runCalls(new Call.Lookup("/"));
     }
-    driver.runCalls(driver.generatePut(path));
+    driver.runCalls(new Call.CreateDirectory(path));
     SimulatedGroup sequencer = driver.deployment.cluster.getGroups().get(0);
     sequencer.setReplyDelay(Duration.ofMillis(500));
-    driver.world.schedule(Duration.ofMillis(3), () -> sequencer.setReplyDelay(Duration.ZERO));
     driver.moveSequencer(CLIENT_NODE);
+    sequencer.setReplyDelay(Duration.ZERO);
     driver.startCalls(new Call.Lookup(path));
   }
 
@@ -230,6 +231,15 @@ record IndexRaces(RaceDriver driver) {
     driver.startCalls(new Call.Lookup(directory + "/a"));
     driver.awaitRoundTrips();
     registration.releaseMessages();
+  }
+
+  /** Every listed file is read while an upload has not reached the store. */
+  void delayUpload() {
+    Gate upload = driver.gates.delayAll(message -> message.kind().equals("putObject"));
+    driver.startCalls(driver.generatePut(driver.paths.get(0)));
+    driver.awaitMessages(upload);
+    driver.inspector.readBack();
+    upload.releaseMessages();
   }
 
   /** A file's commit arrives after its staging object was collected. */

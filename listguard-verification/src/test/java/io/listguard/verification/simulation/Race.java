@@ -41,7 +41,8 @@ enum Race {
   EXPIRED_OBSERVATION_OF_OVERWRITE,
   UNLOGGED_COMMITS,
   NEW_SEQUENCER,
-  DEPOSED_SEQUENCER;
+  DEPOSED_SEQUENCER,
+  LATE_UPLOAD;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -96,6 +97,7 @@ enum Race {
       case UNLOGGED_COMMITS -> index.crashWithUnloggedCommits();
       case NEW_SEQUENCER -> index.readDuringFirstSequencerAppend();
       case DEPOSED_SEQUENCER -> index.askDeposedSequencer();
+      case LATE_UPLOAD -> index.delayUpload();
     }
   }
 }
