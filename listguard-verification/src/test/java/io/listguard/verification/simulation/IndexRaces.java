@@ -29,6 +29,12 @@ record IndexRaces(RaceDriver driver) {
   private static final Message REGISTER_TERM =
       Message.ofKind(SequencerRequest.BodyCase.REGISTER_TERM);
   private static final Message RESOLVE = Message.ofKind(PartitionRequest.BodyCase.RESOLVE);
+  private static final Message READ_SHARD = Message.ofKind(PartitionRequest.BodyCase.READ_SHARD);
+  private static final List<Message> OUTCOME_MESSAGES =
+      List.of(
+          RESOLVE,
+          Message.ofKind(SequencerRequest.BodyCase.ABORT),
+          Message.ofKind(SequencerRequest.BodyCase.GET_OUTCOME));
 
   /** Fixed by the disk format. */
   private static final int DEFERRED_PREPARE_CAPACITY = 8;
@@ -58,12 +64,7 @@ record IndexRaces(RaceDriver driver) {
     driver.assignLeaders(CLIENT_NODE, 1);
     driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
     driver.watchNamespace(1);
-    List<Message> outcomeMessages =
-        List.of(
-            RESOLVE,
-            Message.ofKind(SequencerRequest.BodyCase.ABORT),
-            Message.ofKind(SequencerRequest.BodyCase.GET_OUTCOME));
-    Gate outcomes = driver.gates.delayAll(outcomeMessages::contains);
+    Gate outcomes = driver.gates.delayAll(OUTCOME_MESSAGES::contains);
     driver.startCalls(new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
     driver.world.runFor(EXPIRY_TIME);
     driver.awaitMessages(outcomes);
@@ -118,9 +119,7 @@ record IndexRaces(RaceDriver driver) {
     driver.startCalls(new Call.Lookup(directory));
     driver.awaitCalls();
     Gate read =
-        driver.suspendCalls(
-            Message.ofKind(PartitionRequest.BodyCase.READ_SHARD),
-            new Call.ListDirectory(directory, driver.takeVariantBit()));
+        driver.suspendCalls(READ_SHARD, new Call.ListDirectory(directory, driver.takeVariantBit()));
     driver.runCalls(new Call.CreateDirectory(directory + "/a"));
     Iterable<SimulatedGroup> partitions = Iterables.skip(driver.deployment.cluster.getGroups(), 1);
     partitions.forEach(partition -> partition.setReplyDelay(Duration.ofMillis(500)));
@@ -163,20 +162,52 @@ record IndexRaces(RaceDriver driver) {
    * earlier commit, whose prepare it has logged, reaches the sequencer after them.
    */
   void crashWithUnloggedCommits() {
-    List<Call> renames = new ArrayList<>();
-    for (int i = DEFERRED_PREPARE_CAPACITY + (driver.takeVariantBit() ? 1 : 0); i > 0; i--) {
-      driver.runCalls(new Call.CreateDirectory("/source" + i));
-      renames.add(new Call.Rename("/source" + i, "/destination" + i, false));
-    }
+    Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY + (driver.takeVariantBit() ? 1 : 0));
     Gate earlierCommit = suspendRenameBeforeCommit();
     driver.runCalls(new Call.CreateDirectory(driver.paths.get(2)));
-    Gate resolutions = driver.suspendCalls(RESOLVE, renames.toArray(Call[]::new));
+    Gate resolutions = driver.suspendCalls(RESOLVE, renames);
     Gate earlierResolution = driver.gates.delayAll(RESOLVE::equals);
     earlierCommit.releaseMessages();
     driver.awaitCalls();
     driver.deployment.cluster.restartNode(1);
     resolutions.releaseMessages();
     earlierResolution.releaseMessages();
+  }
+
+  /**
+   * A replaced leader registers after the sequencer has dropped a deferred prepare that it lacks,
+   * and then gets an old read.
+   */
+  void delayRegistration() {
+    Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY);
+    driver.assignLeaders(CLIENT_NODE, 1);
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    Gate resolutions = driver.gates.delayAll(OUTCOME_MESSAGES::contains);
+    driver.startCalls(new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+    driver.awaitCalls();
+    Gate read = driver.suspendCalls(READ_SHARD, new Call.Lookup(driver.paths.get(0)));
+    Gate registration = driver.gates.delayAll(REGISTER_TERM::equals);
+    driver.movePartitions(1);
+    driver.awaitMessages(registration);
+    driver.movePartitions(2);
+    driver.runCalls(new Call.CreateDirectory(driver.paths.get(2)));
+    driver.startCalls(renames);
+    driver.awaitRoundTrips();
+    registration.releaseMessages();
+    driver.awaitRoundTrips();
+    read.releaseMessages();
+    driver.awaitRoundTrips();
+    resolutions.releaseMessages();
+  }
+
+  /** Creates {@code count} directories in the root, and returns a rename of each. */
+  private Call[] prepareRenames(int count) {
+    List<Call> renames = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      driver.runCalls(new Call.CreateDirectory("/source" + i));
+      renames.add(new Call.Rename("/source" + i, "/destination" + i, false));
+    }
+    return renames.toArray(Call[]::new);
   }
 
   /** A new sequencer leader has confirmed its leadership, but its first append has not returned. */

@@ -56,7 +56,7 @@ record Parameters(
         /* longestRequest= */ Duration.ofSeconds(
             race.equals(Optional.of(Race.LATE_DELETE)) ? 8 : drawOne(random, 1, 1, 8)),
         /* splitThreshold= */ race.isPresent()
-            ? (race.get() == Race.UNLOGGED_COMMITS ? 100 : RaceDriver.SPLIT_THRESHOLD)
+            ? race.get().getSplitThreshold()
             : drawOne(random, 1, 2, 100),
         /* copyDelayPercent= */ drawOne(random, 0, 100),
         /* clientCount= */ random.nextInt(2, 6),

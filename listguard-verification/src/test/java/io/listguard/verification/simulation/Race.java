@@ -42,7 +42,8 @@ enum Race {
   UNLOGGED_COMMITS,
   NEW_SEQUENCER,
   DEPOSED_SEQUENCER,
-  LATE_UPLOAD;
+  LATE_UPLOAD,
+  LATE_REGISTRATION;
 
   /** Odd seeds take the races in turn. */
   static Optional<Race> selectRace(long seed) {
@@ -54,6 +55,11 @@ enum Race {
   /** The seeds of one race take its variants in turn. */
   static long selectVariant(long seed) {
     return seed / 2 / values().length;
+  }
+
+  /** The races of deferred prepares need many names in one partition. */
+  int getSplitThreshold() {
+    return this == UNLOGGED_COMMITS || this == LATE_REGISTRATION ? 100 : RaceDriver.SPLIT_THRESHOLD;
   }
 
   void runScript(RaceDriver driver) {
@@ -98,6 +104,7 @@ enum Race {
       case NEW_SEQUENCER -> index.readDuringFirstSequencerAppend();
       case DEPOSED_SEQUENCER -> index.askDeposedSequencer();
       case LATE_UPLOAD -> index.delayUpload();
+      case LATE_REGISTRATION -> index.delayRegistration();
     }
   }
 }
