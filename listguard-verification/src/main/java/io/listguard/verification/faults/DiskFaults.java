@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 final class DiskFaults {
   private static final int MAX_DAMAGED_BYTES = 200;
 
+  /** Logs, tables and manifests. Most other files, such as RocksDB's LOG, are never read. */
+  private static final String DATA_FILE_PATTERN = ".*\\.(log|sst)|MANIFEST-.*";
+
   private DiskFaults() {}
 
   /** Stands for the host's shared memory, which holds the node's high-water mark. */
@@ -94,7 +97,11 @@ final class DiskFaults {
   static void corruptFile(FaultContext context) throws IOException {
     ClusterProcess node = context.getTarget();
     node.kill();
-    Path path = context.pickElement(listNonEmptyFiles(node.getDataDirectory()));
+    Path path =
+        context.pickElement(
+            listNonEmptyFiles(node.getDataDirectory()).stream()
+                .filter(file -> file.getFileName().toString().matches(DATA_FILE_PATTERN))
+                .toList());
     context.findings().logEvent("corrupting " + path);
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       writeRandomBytes(context, file, context.random().nextLong(file.length()));
