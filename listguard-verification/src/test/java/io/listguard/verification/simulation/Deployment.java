@@ -53,7 +53,6 @@ final class Deployment {
   final MessageGates gates = new MessageGates();
   private final Settings settings;
   private IntUnaryOperator partitionRoute = IntUnaryOperator.identity();
-  private int maxPageSize = ObjectStore.MAX_KEYS_PER_REQUEST;
 
   Deployment(
       SimulatedScheduler world,
@@ -88,11 +87,6 @@ final class Deployment {
   /** {@code route} maps the node that a partition request is for to the node that receives it. */
   void setPartitionRoute(IntUnaryOperator route) {
     partitionRoute = route;
-  }
-
-  /** Makes the store return fewer keys than a LIST asks for, as S3 may. */
-  void setMaxPageSize(int keyCount) {
-    maxPageSize = keyCount;
   }
 
   private SimulatedCluster.Node<RequestHandler> startNode(
@@ -131,9 +125,6 @@ final class Deployment {
         ObjectStore.class,
         (proxy, method, arguments) -> {
           Object target = arguments == null ? "" : arguments[0];
-          if (target instanceof ListRequest listing && listing.maxKeys() > maxPageSize) {
-            arguments[0] = listing.withMaxKeys(maxPageSize);
-          }
           String key =
               target instanceof ListRequest listing
                   ? listing.prefix()

@@ -82,7 +82,7 @@ final class Simulation {
             parameters.lag(),
             parameters.longestRequest(),
             parameters.toNodeSettings());
-    deployment.setMaxPageSize(parameters.maxPageSize());
+    bucket.setMaxPageSize(parameters.maxPageSize());
     // The reconciler starts one lag bound after the cluster.
     world.runFor(parameters.lag().plusSeconds(3));
     if (parameters.race().isEmpty()) {
