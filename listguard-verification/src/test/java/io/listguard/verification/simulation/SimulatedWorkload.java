@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 
 /** Concurrent clients that use every operation on a few names, and record one history. */
 final class SimulatedWorkload {
+  /** A blocked mutation repeats its LIST, so interference would otherwise grow exponentially. */
+  private static final int MAX_PENDING_TASKS = 32;
+
   private static final int MAX_CANDIDATE_CALLS = 40;
 
   private final Deployment deployment;
@@ -178,6 +181,9 @@ final class SimulatedWorkload {
     }
 
     void startMutationOf(String key) {
+      if (tasks.stream().filter(task -> !task.isDone()).count() >= MAX_PENDING_TASKS) {
+        return;
+      }
       Stream.generate(() -> calls.generateMutation(random))
           .limit(MAX_CANDIDATE_CALLS)
           .filter(
