@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,16 @@ final class RequestLimiter {
   private final Scheduler scheduler;
   private final List<Executor> probedThreads;
   private final Queue<QueuedRequest> queue = new ArrayDeque<>();
-  private int runningCount;
-  private long windowStartNanos;
-  private int completedCount;
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private final LongAdder completedCount = new LongAdder();
+
+  // Written under the lock.
   private int previousCompletedCount;
-  private boolean probing;
+  private volatile long windowStartNanos;
+  private volatile int limit = MIN_LIMIT;
+
+  /** True while the queue has requests. A probe also starts any that a completion has missed. */
+  private volatile boolean probing;
 
   RequestLimiter(Scheduler scheduler, List<Executor> probedThreads) {
     this.scheduler = scheduler;
@@ -51,20 +58,30 @@ final class RequestLimiter {
   /** Fails with {@code OVERLOADED} if {@code request} has not started in {@code queueTimeout}. */
   <T> CompletableFuture<T> runRequest(
       Duration queueTimeout, Supplier<CompletableFuture<T>> request) {
-    CompletableFuture<Void> admission = enqueueIfFull(queueTimeout);
+    CompletableFuture<Void> admission = admitWithoutLock() ? null : enqueueIfFull(queueTimeout);
     return admission == null
         ? runAdmitted(request)
         : admission.thenCompose(unused -> runAdmitted(request));
   }
 
   private <T> CompletableFuture<T> runAdmitted(Supplier<CompletableFuture<T>> request) {
-    return Futures.call(request)
-        .whenComplete((reply, failure) -> startRequests(recordCompletion()));
+    return Futures.call(request).whenComplete((reply, failure) -> recordCompletion());
+  }
+
+  /** Concurrent callers may each exceed the limit by one. */
+  private boolean admitWithoutLock() {
+    if (probing
+        || runningCount.get() >= limit
+        || scheduler.nanoTime() - windowStartNanos >= TARGET_LATENCY_NANOS) {
+      return false;
+    }
+    runningCount.incrementAndGet();
+    return true;
   }
 
   private synchronized @Nullable CompletableFuture<Void> enqueueIfFull(Duration queueTimeout) {
-    if (queue.isEmpty() && runningCount < getLimit()) {
-      runningCount++;
+    if (queue.isEmpty() && runningCount.get() < updateLimit()) {
+      runningCount.incrementAndGet();
       return null;
     }
     var request =
@@ -80,30 +97,34 @@ final class RequestLimiter {
     return request.admission;
   }
 
-  private int getLimit() {
+  private synchronized int updateLimit() {
     long windowCount = (scheduler.nanoTime() - windowStartNanos) / TARGET_LATENCY_NANOS;
     if (windowCount > 0) {
-      previousCompletedCount = windowCount == 1 ? completedCount : 0;
-      completedCount = 0;
+      previousCompletedCount = windowCount == 1 ? completedCount.intValue() : 0;
+      completedCount.reset();
       windowStartNanos += windowCount * TARGET_LATENCY_NANOS;
     }
-    return Math.max(MIN_LIMIT, Math.max(completedCount, previousCompletedCount));
+    limit = Math.max(MIN_LIMIT, Math.max(completedCount.intValue(), previousCompletedCount));
+    return limit;
   }
 
-  private synchronized List<QueuedRequest> recordCompletion() {
-    runningCount--;
-    completedCount++;
-    return queue.isEmpty() ? List.of() : takeRequests(0);
+  private void recordCompletion() {
+    runningCount.decrementAndGet();
+    completedCount.increment();
+    if (probing) {
+      startRequests(takeRequests(0));
+    }
   }
 
   /** Takes the requests that fit the limit, and {@code extraCount} more. */
   private synchronized List<QueuedRequest> takeRequests(int extraCount) {
-    int count = Math.min(queue.size(), Math.max(0, getLimit() - runningCount) + extraCount);
+    int count =
+        Math.min(queue.size(), Math.max(0, updateLimit() - runningCount.get()) + extraCount);
     List<QueuedRequest> requests = new ArrayList<>(count);
     while (requests.size() < count) {
       requests.add(queue.remove());
     }
-    runningCount += count;
+    runningCount.addAndGet(count);
     return requests;
   }
 
