@@ -12,3 +12,4 @@ and waited five minutes for it. It now refuses at once, and the client's retry a
 - 33 of the unknown mutations had been repeated and applied. Assuming that they never took effect gives a valid order in 7 s, so no answer was wrong.
 
 The checker now tries that assumption first, and searches the whole history only if it fails.
+`doesNotSearchUnknownAttemptsThatWereRepeated` reaches its step limit without that.

@@ -26,7 +26,7 @@ one key that is changed directly would stop all pruning.
 ## A deadline that was not the claim's
 
 One DELETE request was signed with the deadline of its first key, although a retried key has a longer window than the others.
-This was found by reading. All claims of a batch now have one deadline.
+This was found by reading. All claims of a batch now have one deadline. `ClaimSenderTest` fails if each key gets its own again.
 
 ## Listings after a million deletes
 

@@ -97,3 +97,11 @@ The final cleanup now waits for running imports: in seed 7939 it deleted the obj
 With that model, seed 7939 did not converge. An import added a file to an empty authoritative directory, and no task checked the
 directory's marker again. No answer was wrong. Each page of a repeated import that adopts something now queues the marker task.
 `RegressionTest` has one test for 9 and 10.
+
+## 11. The workload of seed 82844 never ended
+
+At 3a0f6e4 a stalled commit held a lock on `/c`. Each blocked mutation repeats its LIST, and the workload starts a new mutation for 15% of LISTs, so it sent
+6,500 calls in 3 s and exhausted the heap. A client now starts no interfering mutation while it has 32 pending tasks, and that seed passes.
+
+This changes the workload, so it was reviewed separately. It changes no check, fault or other call. In seeds 0 to 599 no client reached the limit,
+so those runs are the same as without it. Only the runaway overload is no longer simulated. It has no regression test, because the seed changes with the code.

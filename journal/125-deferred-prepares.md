@@ -48,7 +48,7 @@ node gives at most 9, and 1.4 appends per rename.
 
 ## Checks
 
-`DeferredPreparesTest` fails when any one of these rules is removed. The simulation does not notice three of them.
+`DeferredPreparesTest` fails when any one of these rules is removed. The simulation at first missed three of them, which now have [races](102-rule-removal.md).
 
 | removed rule | seeds until the simulation fails |
 | --- | --- |
