@@ -66,6 +66,7 @@ the rules in step 1, for one more round of index reads per batch.
 
 For the product at commit a2ead02, with up to 1,000 seeds per row, and 400 for each of the two pruning checks. The unpatched code passed those 1,000.
 Nine rules of imports and holds were run again after the batched import (57cad85), and each failed within 98 seeds.
+Once the sequencer stored its last moves (f87df04), `move-log-gap` passed 250 seeds. A variant of `NEW_SEQUENCER` now fails without it at seed 137.
 `claim-slot`, `split-drain` and `deferred-term` need more than the 300 seeds of the build.
 
 | name | removed rule | seeds | violation |

@@ -210,8 +210,34 @@ record IndexRaces(RaceDriver driver) {
     return renames.toArray(Call[]::new);
   }
 
+  void readFromNewSequencer() {
+    if (driver.takeVariantBit()) {
+      readAfterMissedMoves();
+    } else {
+      readDuringFirstSequencerAppend();
+    }
+  }
+
+  /** A node misses the move of a cached directory, and more moves than a new sequencer knows. */
+  private void readAfterMissedMoves() {
+    String path = driver.paths.get(0);
+    driver.assignLeaders(1, 1);
+    driver.runCalls(new Call.CreateDirectory(path), new Call.CreateDirectory("/moved0"));
+    driver.startCalls(new Call.Lookup(path));
+    driver.awaitCalls();
+    Duration isolationTime = Duration.ofSeconds(15);
+    driver.deployment.cluster.getNode(CLIENT_NODE).process().isolate(isolationTime);
+    driver.runCalls(new Call.Rename(path, driver.paths.get(1), false));
+    for (int i = 0; i < 40; i++) {
+      driver.runCalls(new Call.Rename("/moved" + i, "/moved" + (i + 1), false));
+    }
+    driver.moveSequencer(2);
+    driver.world.runFor(isolationTime);
+    driver.startCalls(new Call.Lookup(path));
+  }
+
   /** A new sequencer leader has confirmed its leadership, but its first append has not returned. */
-  void readDuringFirstSequencerAppend() {
+  private void readDuringFirstSequencerAppend() {
     String path = driver.paths.get(0);
     driver.assignLeaders(CLIENT_NODE, 1);
     // The election opens a range, and the lookups move the write's timestamp far from its start.

@@ -101,7 +101,7 @@ enum Race {
       case EXPIRED_OBSERVATION_OF_OVERWRITE ->
           store.observeDuringOverwrite(RaceDriver.EXPIRY_TIME.plusMinutes(1));
       case UNLOGGED_COMMITS -> index.crashWithUnloggedCommits();
-      case NEW_SEQUENCER -> index.readDuringFirstSequencerAppend();
+      case NEW_SEQUENCER -> index.readFromNewSequencer();
       case DEPOSED_SEQUENCER -> index.askDeposedSequencer();
       case LATE_UPLOAD -> index.delayUpload();
       case LATE_REGISTRATION -> index.delayRegistration();
