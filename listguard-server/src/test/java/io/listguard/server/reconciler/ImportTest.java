@@ -57,6 +57,22 @@ class ImportTest {
     assertListsContents(fixture);
   }
 
+  @Test
+  void snapshotTransferPausesImportsButNotHolds() {
+    contents.putAll(Map.of("d/f", "", "old/f", ""));
+    ReconcilerFixture fixture = startCluster(1);
+    fixture.cluster.getGroups().forEach(group -> group.setSendingSnapshot(true));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.deletePath("/old");
+    assertThat(fixture.awaitIdle("/old")).isEmpty();
+    assertThat(fixture.explainPath("/d/f").getIndexState())
+        .isEqualTo(Explanation.IndexState.UNINDEXED);
+    fixture.cluster.getGroups().forEach(group -> group.setSendingSnapshot(false));
+    assertThat(fixture.awaitIdle("/d")).isEmpty();
+    assertThat(fixture.explainPath("/d").getIndexState())
+        .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+  }
+
   /** A large batch is checked by its range of names, whose ends are inclusive. */
   @ParameterizedTest
   @CsvSource({"d/100,true", "d/399,true", "d/100,false", "d/399,false"})

@@ -25,6 +25,7 @@ public final class SimulatedGroup {
   private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
   private long termNumber;
+  private boolean sendingSnapshot;
   private Duration replyDelay = Duration.ZERO;
   private final List<Consumer<RowBatch>> commitListeners = new ArrayList<>();
 
@@ -45,6 +46,10 @@ public final class SimulatedGroup {
    */
   public void setReplyDelay(Duration delay) {
     replyDelay = delay;
+  }
+
+  public void setSendingSnapshot(boolean sending) {
+    sendingSnapshot = sending;
   }
 
   public MemoryRows getCommittedRows() {
@@ -136,6 +141,11 @@ public final class SimulatedGroup {
                   new IllegalStateException("Term " + number + " has ended"));
             }
           });
+    }
+
+    @Override
+    public boolean isSendingSnapshot() {
+      return sendingSnapshot;
     }
 
     @Override
