@@ -35,11 +35,12 @@ Each column is one run that passed, with 95,001 mutations. The scenario pauses a
 | slowest mutation | 26 s | 46 s | 21 s | 36 s |
 | time until the pause | 336 s | 424 s | 378 s | 431 s |
 
+With one more run of the last build, without counters, the scenario passed 4 times in 4.
 Changes 1 to 3 were not measured apart, and a build shared the cores during the second run. Its 269 refusals came from clients that
 stayed on the slowest node. They now move on after a slow refusal.
 
 **Cost.** When the old build did not collapse, it finished sooner. Reads have their own queues now, so they take CPU that the writers had:
-deletes in the merged directory fell from about 300 to 100–190 a second. A node that pauses within 20 s of slow pings is detected after up to 3 s.
+deletes in the merged directory fell from about 300 to 90–210 a second. A node that pauses within 20 s of slow pings is detected after up to 3 s.
 
 ## Wrong guesses and other options
 
@@ -52,5 +53,5 @@ deletes in the merged directory fell from about 300 to 100–190 a second. A nod
 
 ## Not solved
 
-In the last run, deletes fell to 58 a second around the merged directory's split, and the timeouts and refusals were all there. Locks still have a fixed timeout.
+In the last column's run, deletes fell to 58 a second around the merged directory's split, and the timeouts and refusals were all there. Locks still have a fixed timeout.
 A point read also scans its shard's history since its timestamp, so it costs more as latency grows: 20% of one peer loop in the profile.

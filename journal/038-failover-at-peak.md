@@ -20,3 +20,14 @@ The slowest calls took 0.4 to 2.4 s, so most of a long gap comes after the elect
 
 **Wrong guesses.** Raising the listener's `maxMessagesPerRead` changed nothing, because the accept loop continues only if the new descriptor
 equals 1. A new leader was expected to wait in the worker pool, but that took at most 35 ms here.
+
+**Result.** One run of each build, with the longest read and write in milliseconds. All include entry 014's shared poll. No call failed.
+
+| build | no fault | first kill | second | third | refused connections |
+| --- | --- | --- | --- | --- | --- |
+| before | 263 / 334 | 550 / 1039 | 714 / 1033 | 1161 / 1405 | 794 |
+| the last two changes | 305 / 710 | 422 / 465 | 1763 / 2365 | 1450 / 1416 | 939 |
+| all four | 373 / 412 | 465 / 479 | 868 / 1038 | 1512 / 1608 | 338 |
+
+These runs show no gain in the gap beyond their noise. At the third kill, both survivors had restarted less than a minute before.
+The first three causes grow with the clients and the load, so their effect has to be measured at peak.
