@@ -105,3 +105,12 @@ At 3a0f6e4 a stalled commit held a lock on `/c`. Each blocked mutation repeats i
 
 This changes the workload, so it was reviewed separately. It changes no check, fault or other call. In seeds 0 to 599 no client reached the limit,
 so those runs are the same as without it. Only the runaway overload is no longer simulated. It has no regression test, because the seed changes with the code.
+
+## 12. An emptied directory never got its marker
+
+Seed 29826 was the only failure in 100,000 at 7987c30. A marker task found a file in its directory, and the commit that deleted the task stalled.
+The file was then renamed away. The next scan ran the same task together with the tombstone's, and relied on it to write the marker. The stalled
+commit landed first, so the claim conflicted and no task was left. No answer was wrong, but the bucket lacked the marker of an empty directory.
+
+A marker task that has to run again is now rewritten with a new token before the other tasks end. Making its deletion conditional on an unchanged
+directory was rejected, because that never commits in a busy one. The test in `RegressionTest` fails without the fix.

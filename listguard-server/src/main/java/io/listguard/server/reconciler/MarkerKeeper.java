@@ -82,7 +82,12 @@ final class MarkerKeeper {
                 markers ->
                     needsMarker(view)
                         .thenCompose(needed -> applyDecision(view, task, markers, needed)))
-            .thenRun(() -> checkTimestamps.put(directoryId, view.timestamp()));
+            .thenRun(
+                () -> {
+                  if (task == null) {
+                    checkTimestamps.put(directoryId, view.timestamp());
+                  }
+                });
     // The emptiness of a busy merged directory stays unknown, which must not stop its other tasks.
     return Futures.recover(
         reconciled, ConflictException.class, conflict -> queueTask(view, List.of()));
@@ -120,7 +125,13 @@ final class MarkerKeeper {
       changes.deleteRow(task.row());
       return changes.commit();
     }
-    return writeMarker(view, task, changes).thenCompose(unused -> changes.commit());
+    return writeMarker(view, task, changes)
+        .thenCompose(
+            handled ->
+                // A late commit of an earlier check can still delete this task. So it is rewritten
+                // before
+                // the tasks of the slots that emptied the directory end.
+                handled || view.slots().isEmpty() ? changes.commit() : queueTask(view, List.of()));
   }
 
   private CompletableFuture<Void> queueTask(DirectoryView view, List<StoredRow> obsoleteMarkers) {
@@ -130,18 +141,19 @@ final class MarkerKeeper {
     return transaction.commit().thenRun(() -> {});
   }
 
-  private CompletableFuture<Void> writeMarker(
+  /** Returns false if {@code task} has to run again. */
+  private CompletableFuture<Boolean> writeMarker(
       DirectoryView view, PendingSlot task, ChangeBatch changes) {
     String key = view.prefix();
     if (!StoreProbe.isWithinKeyLimit(key)) {
       task.reportProblem(context, changes, Problems.describeLongKey(key));
-      return completedFuture(null);
+      return completedFuture(true);
     }
     return isAvailable(key)
         .thenCompose(
             available ->
                 !available
-                    ? completedFuture(null)
+                    ? completedFuture(false)
                     : context
                         .probe()
                         .findObject(key)
@@ -150,14 +162,14 @@ final class MarkerKeeper {
                               if (existing.isPresent()) {
                                 // Another producer's marker serves as well.
                                 changes.deleteRow(task.row());
-                                return completedFuture(null);
+                                return completedFuture(true);
                               }
                               ClaimAttempt attempt =
                                   ClaimAttempt.createWrite(
                                       context, view, Schema.MARKER_NAME, key, task.row()::delete);
                               return sender
                                   .startAttempts(List.of(List.of(attempt)), view::requireUnmoved)
-                                  .thenRun(() -> {});
+                                  .thenApply(started -> !started.isEmpty());
                             }));
   }
 

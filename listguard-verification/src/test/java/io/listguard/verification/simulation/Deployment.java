@@ -195,4 +195,9 @@ final class Deployment {
     @Override
     public void close() {}
   }
+
+  void electLeader(int groupId, int nodeId) {
+    SimulatedCluster.Node<?> node = cluster.getNode(nodeId);
+    cluster.getGroups().get(groupId).elect(node.process(), node.transactions());
+  }
 }

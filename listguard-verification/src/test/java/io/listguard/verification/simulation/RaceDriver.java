@@ -196,9 +196,8 @@ final class RaceDriver {
   }
 
   private void moveLeaders(int firstGroupId, int lastGroupId, int nodeId) {
-    SimulatedCluster.Node<?> node = deployment.cluster.getNode(nodeId);
     for (int groupId = firstGroupId; groupId <= lastGroupId; groupId++) {
-      deployment.cluster.getGroups().get(groupId).elect(node.process(), node.transactions());
+      deployment.electLeader(groupId, nodeId);
     }
     awaitRoundTrips();
   }

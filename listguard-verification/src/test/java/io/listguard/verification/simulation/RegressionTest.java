@@ -12,8 +12,12 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.server.NodeSettings;
+import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.verification.history.History;
+import io.listguard.verification.simulation.MessageGates.Gate;
+import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +127,48 @@ class RegressionTest {
     assertThat(bucket.getControl().listTruth("old/"))
         .extracting(ObjectSummary::key)
         .containsExactly("old/foreign");
+  }
+
+  @Test
+  void emptiedDirectoryGetsItsMarkerDespiteALateCommitOfAnEarlierCheck() {
+    // Partitions get different leaders, since a node's calls to itself pass no gate.
+    for (int groupId = 1; groupId <= SimulatedCluster.PARTITION_COUNT; groupId++) {
+      electLeader(groupId, 0);
+    }
+    world.runFor(LAG.multipliedBy(5));
+    world.await(client.createDirectoryAsync("/emptied"));
+    world.runFor(LAG.minusMillis(500));
+    world.await(client.putAsync("/emptied/file", new byte[0], CreateOptions.EXCLUSIVE));
+    // The marker task finds the file, and its own deletion is delayed.
+    Gate taskDeletion =
+        deployment.gates.delayAll(Message.ofKind(PartitionRequest.BodyCase.WRITE)::equals);
+    world.runFor(Duration.ofMillis(1500));
+    taskDeletion.stopMatching();
+    world.await(client.deleteAsync("/emptied/file", DeleteMode.FILE));
+    world.runFor(LAG.multipliedBy(2));
+    // Another node runs that task together with the tombstone's, and its claim comes second.
+    Gate markerProbe = deployment.gates.delayNext(Message.ofListing("emptied/"));
+    for (int groupId = 1; !markerProbe.hasMessages(); groupId++) {
+      electLeader(groupId, 1);
+      if (!markerProbe.hasMessages()) {
+        electLeader(groupId, 0);
+      }
+    }
+    assertThat(taskDeletion.hasMessages()).isTrue();
+    taskDeletion.releaseMessages();
+    world.runFor(LAG);
+    markerProbe.releaseMessages();
+
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(bucket.getControl().listTruth("emptied/"))
+        .extracting(ObjectSummary::key)
+        .containsExactly("emptied/");
+  }
+
+  private void electLeader(int groupId, int nodeOffset) {
+    deployment.electLeader(groupId, (groupId + nodeOffset) % SimulatedCluster.CLUSTER_SIZE);
+    world.runFor(LAG);
   }
 
   private List<String> listKeys(ListOptions options) {
