@@ -26,4 +26,4 @@ We expected the JDK's TLS to be close to the native one, since both use AES inst
 
 The load average was 50 to 80 on 8 cores, which probably kept the JDK's cipher from being fully compiled within the
 8 s of warm-up. A node that restarts at peak is in the same state, so nodes ship with BoringSSL for Linux on x86-64.
-The cost of TLS to the key number has not been measured.
+Entry 016 has one short run of the nightly cycle with TLS. The key number has not been measured with it.

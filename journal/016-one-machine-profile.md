@@ -1,0 +1,37 @@
+# What limits the one-machine profile
+
+**Problem.** Short runs meet the limits at up to 20,000 listings/s. The whole profile met them at 10,000, and failed at 15,000 and 20,000
+(docs/performance.md). The failing runs had a later commit, 3 GiB heaps and another collector in the load generator, so they do not rule out a regression.
+
+**The host varies.** One build preloaded the same files in 280 s and in 177 s, half an hour apart. The slow period had the run at 20,000, in which
+the simulator left batch deletes unanswered for 30 s.
+
+**The profile is flat.** At 10,000/s no Java method has over 2% of an index node. Of its 3.8 cores, the client loops take 1.5, the peer loops 0.6 and Raft 0.7.
+
+## The load generator
+
+Its digest and its collector each took 14% or more of its CPU at 25,000/s. The digest's multiplications no longer depend on each other; that gain was
+within the noise. Each cell is one run of 20 s at 20,000/s, on 1c1a169 and on 9065084.
+
+| collector | p99 of small first listings | client cores |
+| --- | --- | --- |
+| G1, 10 GiB | 112 and 185 ms | 6.7 and 6.2 |
+| Shenandoah, 18 GiB | 52 and 84 ms | 6.7 and 6.3 |
+| parallel, 18 GiB (chosen) | 34 and 46 ms | 5.8 and 5.8 |
+
+The choice is doubtful. In the long run at 20,000/s the parallel collector paused for 70 to 90 ms every 11 s, and for about 200 ms once calls had piled up.
+
+## Other single runs of 15 s at 20,000/s
+
+| variant | p99 of small first listings | index cores |
+| --- | --- | --- |
+| default, three runs | 36, 66 and 86 ms | 12.1 to 13.0 |
+| `--tls` | 87 ms | 13.8 |
+| `--no-client-cache` | 30 ms | 12.1 |
+
+A following step at only 15,000/s was slower in all three variants, while the store used 3.8 cores and not 2.3. So the reconciler's bursts probably set the p99.
+
+**Wrong guess.** Pinning each process to its own cores was expected to shorten the waits in run queues. Those of an index node rose from 1.3–2.1 to 2.5–4.4 core-seconds per second.
+
+**Unexplained.** One directory took 141,000–144,000 creates/s at 1c1a169 and 109,000–126,000 at 6e13f11, in three alternating runs.
+Only the later commit ran the other workloads first, so the comparison has to be repeated.
