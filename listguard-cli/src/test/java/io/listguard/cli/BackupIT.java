@@ -102,6 +102,7 @@ class BackupIT {
         describeCluster("new")
             .setIndexNodeCount(1)
             .setStoreNodeCount(0)
+            .set("reconciler.ownership-grace", "5s")
             .set("cluster.partitions", "2");
     Settings settings = old.getProcess("index-0").getSettings();
     for (Setting<?> setting : Iterables.concat(S3Config.SETTINGS, List.of(NodeSettings.SECRET))) {

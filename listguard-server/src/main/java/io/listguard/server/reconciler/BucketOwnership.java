@@ -11,7 +11,6 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Takeover;
-import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.nio.ByteBuffer;
@@ -32,6 +31,9 @@ import java.util.function.Function;
  * earlier. The result is kept in the index, so a latecomer cannot stop the owner. Only a restore
  * does, by replacing the owner's object with its own. The index records that it will write the
  * object, so an index that was emptied does not mistake its predecessor's object for its own.
+ *
+ * <p>A node serves clients and changes the bucket only while its last verification is recent. A
+ * restore waits until every verification of the previous owner has expired.
  */
 final class BucketOwnership {
   static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
@@ -44,13 +46,16 @@ final class BucketOwnership {
   private final ReconcilerContext context;
   private final String objectKey;
   private final RowAddress confirmation;
+  private final long lifetimeNanos;
   private volatile boolean confirmed;
-  private volatile boolean checkedSinceStart;
+  private volatile boolean verifiedSinceStart;
   private volatile Optional<Failure> conflict = Optional.empty();
   private volatile long verifiedNanos;
+  private CompletableFuture<Void> sharedVerification = completedFuture(null);
 
   BucketOwnership(ReconcilerContext context) {
     this.context = context;
+    lifetimeNanos = getCheckInterval().plus(context.config().ownershipGrace()).toNanos();
     long incarnation = context.config().incarnation();
     objectKey = PREFIX + Long.toHexString(incarnation);
     confirmation =
@@ -67,8 +72,11 @@ final class BucketOwnership {
    * missed a takeover.
    */
   boolean isRecentlyVerified() {
-    return isConfirmed()
-        && context.scheduler().nanoTime() - verifiedNanos < getVerificationLifetime().toNanos();
+    return isConfirmed() && hasValidVerification();
+  }
+
+  private boolean hasValidVerification() {
+    return verifiedSinceStart && context.scheduler().nanoTime() - verifiedNanos < lifetimeNanos;
   }
 
   /** Returns why this cluster must neither serve the namespace nor change the bucket. */
@@ -77,35 +85,52 @@ final class BucketOwnership {
   }
 
   /**
-   * Fails with the conflict, if there is one. A node that has just started does not know it yet, so
-   * it reads the index and, unless the ownership is confirmed there, lists the store.
+   * Fails with the conflict, if there is one. Without a valid verification, as after a start, it
+   * asks the store first.
    */
   CompletableFuture<Void> requireNoConflict() {
     Optional<Failure> known = conflict;
     if (known.isPresent()) {
       return CompletableFuture.failedFuture(new RequestException(known.get()));
     }
-    if (confirmed || checkedSinceStart) {
-      return completedFuture(null);
-    }
-    return readRows()
-        .thenCompose(
-            rows -> rows.containsKey(confirmation) ? completedFuture(null) : checkAcquirable())
-        .thenRun(() -> checkedSinceStart = true);
+    return hasValidVerification()
+        ? completedFuture(null)
+        : joinVerification()
+            .thenComposeAsync(
+                unused -> requireNoConflict(), context.scheduler().getCallerExecutor());
   }
 
-  private CompletableFuture<Void> checkAcquirable() {
+  private synchronized CompletableFuture<Void> joinVerification() {
+    if (sharedVerification.isDone()) {
+      sharedVerification = verifyOwnership();
+    }
+    return sharedVerification;
+  }
+
+  private CompletableFuture<Void> verifyOwnership() {
+    long startNanos = context.scheduler().nanoTime();
     return Futures.recover(
             listOwnerKeys(),
             ObjectStoreException.class,
             failure -> {
-              throw StoreView.toRequestException(failure);
+              throw new RequestException(
+                  ErrorCode.STORE_UNAVAILABLE,
+                  "The node has not verified the bucket's ownership within reconciler.ownership-grace, and the object store failed: "
+                      + failure.getMessage());
             })
-        .thenCompose(keys -> readRows().thenAccept(rows -> requireAcquirable(keys, rows.keySet())));
-  }
-
-  private Duration getVerificationLifetime() {
-    return getCheckInterval().plus(context.config().getRequestWindow());
+        .thenCompose(
+            keys ->
+                readRows()
+                    .thenAccept(
+                        rows -> {
+                          if (!rows.containsKey(confirmation)) {
+                            requireAcquirable(keys, rows.keySet());
+                          } else if (!keys.contains(objectKey)) {
+                            requireNoOtherOwner(keys);
+                          }
+                          verifiedNanos = startNanos;
+                          verifiedSinceStart = true;
+                        }));
   }
 
   private Duration getCheckInterval() {
@@ -141,6 +166,7 @@ final class BucketOwnership {
         .thenRun(
             () -> {
               conflict = Optional.empty();
+              verifiedSinceStart = true;
               confirmed = true;
             });
   }
@@ -157,7 +183,7 @@ final class BucketOwnership {
   private CompletableFuture<Long> acquireOwnership(List<String> ownerKeys, Set<RowAddress> rows) {
     requireAcquirable(ownerKeys, rows);
     conflict = Optional.empty();
-    checkedSinceStart = true;
+    verifiedSinceStart = true;
     return (rows.contains(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
         .thenCompose(unused -> putObject())
         .thenCompose(
@@ -177,7 +203,7 @@ final class BucketOwnership {
     Duration delay =
         config
             .lagBound()
-            .plus(getVerificationLifetime())
+            .plusNanos(lifetimeNanos)
             .plus(config.getScanInterval())
             .plus(config.getRequestWindow())
             .plus(config.getSettleTime());

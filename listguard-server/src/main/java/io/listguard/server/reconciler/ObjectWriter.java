@@ -26,12 +26,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a copy or a batch delete into store requests. */
-record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBytes) {
+/**
+ * Turns a copy or a batch delete into store requests.
+ *
+ * @param ownsBucket is checked before each change, because a task can outlast a takeover
+ */
+record ObjectWriter(
+    Scheduler scheduler, ObjectStore store, BooleanSupplier ownsBucket, long maxSingleCopyBytes) {
   /** The name of the user metadata that holds the id of the claim that wrote the object. */
   static final String STAMP_NAME = "listguard-claim";
 
@@ -42,6 +48,14 @@ record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBy
 
   static boolean hasStamp(ObjectHead head, Claim claim) {
     return Long.toHexString(claim.getId()).equals(head.metadata().userMetadata().get(STAMP_NAME));
+  }
+
+  private ObjectStore getWritableStore() {
+    if (!ownsBucket.getAsBoolean()) {
+      throw new ObjectStoreException(
+          ObjectStoreException.Kind.UNAVAILABLE, "The bucket's ownership is not verified");
+    }
+    return store;
   }
 
   /** Returns the ETag of the new object. */
@@ -56,12 +70,13 @@ record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBy
               stamped.put(STAMP_NAME, Long.toHexString(attempt.claim().getId()));
               var metadata = new ObjectMetadata(original.contentType(), stamped);
               if (file.getObjectKey().isEmpty()) {
-                return store.putObject(attempt.key(), ByteBuffer.allocate(0), metadata, deadline);
+                return getWritableStore()
+                    .putObject(attempt.key(), ByteBuffer.allocate(0), metadata, deadline);
               }
               if (file.getLength() <= maxSingleCopyBytes) {
-                return store.copyObject(source, attempt.key(), metadata, deadline);
+                return getWritableStore().copyObject(source, attempt.key(), metadata, deadline);
               }
-              return store
+              return getWritableStore()
                   .createUpload(attempt.key(), metadata, deadline)
                   .thenCompose(upload -> copyParts(upload, source, file.getLength(), deadline));
             });
@@ -104,7 +119,7 @@ record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBy
               return limiter.run(
                   () -> store.copyPart(upload, part + 1, source, offset, byteCount, deadline));
             })
-        .thenCompose(parts -> store.completeUpload(upload, parts, deadline));
+        .thenCompose(parts -> getWritableStore().completeUpload(upload, parts, deadline));
   }
 
   /** Aborts the unfinished uploads under {@code prefix} that {@code isAbandoned} selects. */
@@ -143,8 +158,7 @@ record ObjectWriter(Scheduler scheduler, ObjectStore store, long maxSingleCopyBy
       @Nullable Instant deadline,
       Map<String, ObjectStoreException> failures,
       int retryCount) {
-    return store
-        .deleteObjects(keys, deadline)
+    return Futures.call(() -> getWritableStore().deleteObjects(keys, deadline))
         .thenCompose(
             failed -> {
               keys.forEach(failures::remove);

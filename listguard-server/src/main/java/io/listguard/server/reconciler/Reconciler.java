@@ -107,7 +107,11 @@ public final class Reconciler implements AutoCloseable {
   public void start() {
     ReconcilerConfig config = context.config();
     var writer =
-        new ObjectWriter(context.scheduler(), context.store(), config.maxSingleCopyBytes());
+        new ObjectWriter(
+            context.scheduler(),
+            context.store(),
+            ownership::isRecentlyVerified,
+            config.maxSingleCopyBytes());
     var sender = new ClaimSender(context, writer);
     var claims = new ClaimResolver(context, sender, writer);
     var staging =
@@ -226,7 +230,7 @@ public final class Reconciler implements AutoCloseable {
     return new BackupSupport(context, ownership);
   }
 
-  /** Fails if another cluster is known to guard the bucket, or a restore is unfinished. */
+  /** Fails if another cluster may guard the bucket, or a restore is unfinished. */
   public CompletableFuture<Void> checkBucketOwnership() {
     return ownership.requireNoConflict();
   }

@@ -21,6 +21,7 @@ public record ReconcilerConfig(
     Duration temporaryCopyDelay,
     Duration deleteGrace,
     Duration leaseDuration,
+    Duration ownershipGrace,
     int maxStoreRequests,
     int maxImportScans,
     long maxSingleCopyBytes,
@@ -57,6 +58,11 @@ public record ReconcilerConfig(
           200,
           10_000_000,
           "The duration of an upload lease, in percent of the lag bound. It is at least 15 s.");
+  private static final Setting<Duration> OWNERSHIP_GRACE =
+      Setting.ofDuration(
+          "reconciler.ownership-grace",
+          "2m",
+          "How long a node keeps serving while it cannot reach the store, and so could miss a takeover. A restore waits this long, so the new cluster needs at least the old one's value.");
   private static final Setting<Duration> CLOCK_MARGIN =
       Setting.ofDuration(
           "reconciler.clock-margin",
@@ -95,6 +101,7 @@ public record ReconcilerConfig(
           TEMPORARY_COPY_DELAY,
           DELETE_GRACE,
           LEASE_DURATION,
+          OWNERSHIP_GRACE,
           CLOCK_MARGIN,
           MAX_STORE_REQUESTS,
           MAX_IMPORT_SCANS,
@@ -114,6 +121,7 @@ public record ReconcilerConfig(
         scale.apply(TEMPORARY_COPY_DELAY),
         scale.apply(DELETE_GRACE),
         Comparators.max(MIN_LEASE_DURATION, scale.apply(LEASE_DURATION)),
+        Comparators.max(MIN_REQUEST_WINDOW, settings.get(OWNERSHIP_GRACE)),
         settings.get(MAX_STORE_REQUESTS),
         settings.get(MAX_IMPORT_SCANS),
         Math.max(

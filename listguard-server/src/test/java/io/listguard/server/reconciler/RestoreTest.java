@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends RandomWorkloadTestBase {
   private static final String LOST_AND_FOUND = "lost+found-2/";
@@ -237,10 +238,7 @@ class RestoreTest extends RandomWorkloadTestBase {
             "d/output/_SUCCESS",
             ""));
     for (int nodeId : SimulatedCluster.NODE_IDS) {
-      assertThatThrownBy(
-              () ->
-                  fixture.world.await(
-                      oldCluster.getNode(nodeId).services().reconciler().checkBucketOwnership()))
+      assertThatThrownBy(() -> checkOwnership(oldCluster, nodeId))
           .hasMessageContaining("Another ListGuard cluster");
     }
   }
@@ -261,6 +259,74 @@ class RestoreTest extends RandomWorkloadTestBase {
     fixture.world.runFor(LAST_REQUEST_DELAY);
 
     fixture.assertConvergesTo(Map.of("file", "content"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldClusterThatCannotReachTheStoreServesNothingAfterTheRestore(boolean restarted)
+      throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    var oldCluster = fixture.cluster;
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    fixture.startEmptyCluster(2);
+
+    restoreBackup(file);
+
+    if (restarted) {
+      oldCluster.restartNode(0);
+      fixture.world.runFor(Duration.ofSeconds(5));
+    }
+    assertThatThrownBy(() -> checkOwnership(oldCluster, 0)).hasMessageContaining("ownership");
+  }
+
+  @Test
+  void aStoreOutageStopsServiceOnlyAfterTheGracePeriod() {
+    createFiles();
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+
+    fixture.world.runFor(Duration.ofSeconds(115));
+    checkOwnership(fixture.cluster, 0);
+    fixture.world.runFor(Duration.ofSeconds(15));
+    assertThatThrownBy(() -> checkOwnership(fixture.cluster, 0))
+        .hasMessageContaining("reconciler.ownership-grace");
+    fixture.disconnectedIncarnation = 0;
+    checkOwnership(fixture.cluster, 0);
+  }
+
+  @Test
+  void aSlowRenameOfTheOldClusterStopsWritingBeforeTheRestoreReads() throws IOException {
+    fixture =
+        new ReconcilerFixture(1, 100, Map.of("reconciler.max-store-requests", "1"), bucket -> {});
+    fixture.createDirectory("/job");
+    for (int i = 0; i < 80; i++) {
+      fixture.putFile("/job/part-" + i, "content");
+    }
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    List<String> writes = new ArrayList<>();
+    fixture.bucket.setCallListener(
+        (method, arguments) -> {
+          boolean isWrite = method.getName().matches("copyObject|deleteObjects");
+          fixture.bucket.setDelayRate(isWrite ? 1 : 0);
+          if (isWrite) {
+            writes.add(method.getName());
+          }
+        });
+    fixture.renamePath("/job", "/output");
+    fixture.startEmptyCluster(2);
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+    assertThat(writes).isNotEmpty();
+
+    var response = connection.sendRequest(BackupRequest.newBuilder().setBeginRestore("backup"));
+    fixture.world.runFor(Duration.ofMillis(response.getTakeover().getDelayMillis()));
+    writes.clear();
+    fixture.world.runFor(Duration.ofMinutes(3));
+
+    assertThat(writes).isEmpty();
+  }
+
+  private void checkOwnership(SimulatedCluster<ReconcilerFixture.Services> cluster, int nodeId) {
+    fixture.world.await(cluster.getNode(nodeId).services().reconciler().checkBucketOwnership());
   }
 
   @Test
