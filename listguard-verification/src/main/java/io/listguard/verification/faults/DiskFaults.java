@@ -83,12 +83,14 @@ final class DiskFaults {
     context.holdOutage();
   }
 
-  /** Replaces the end of the newest log file with random bytes of another length. */
+  /** Replaces the end of the log's last records with random bytes of another length. */
   static void tearLogTail(FaultContext context) throws IOException {
     context.getTarget().kill();
     List<Path> logFiles = listNonEmptyFiles(context.getTarget().getDataDirectory().resolve("log"));
-    try (var file = new RandomAccessFile(logFiles.get(logFiles.size() - 1).toFile(), "rw")) {
-      file.setLength(Math.max(0, file.length() - context.random().nextInt(MAX_DAMAGED_BYTES)));
+    Path path = logFiles.get(logFiles.size() - 1);
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(
+          Math.max(0, getUnpaddedLength(path) - context.random().nextInt(1, MAX_DAMAGED_BYTES)));
       writeRandomBytes(context, file, file.length());
     }
   }
@@ -104,11 +106,21 @@ final class DiskFaults {
                 .toList());
     context.findings().logEvent("corrupting " + path);
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-      writeRandomBytes(context, file, context.random().nextLong(file.length()));
+      writeRandomBytes(context, file, context.random().nextLong(getUnpaddedLength(path)));
     }
     context.startUntilListening(List.of(node));
     context.holdFault();
     eraseDisk(context);
+  }
+
+  /** A log file ends in up to 512 KiB of zeros, where damage has no effect. */
+  private static int getUnpaddedLength(Path path) throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    int length = bytes.length;
+    while (length > 1 && bytes[length - 1] == 0) {
+      length--;
+    }
+    return length;
   }
 
   private static void writeRandomBytes(FaultContext context, RandomAccessFile file, long offset)

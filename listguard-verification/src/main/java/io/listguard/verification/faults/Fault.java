@@ -7,6 +7,7 @@ import java.io.IOException;
 /** The faults of a run. docs/guarantees.md describes them. */
 enum Fault {
   KILL(Layer.INDEX, ProcessFaults::killNode),
+  KILL_PAIR(Layer.INDEX, ProcessFaults::killPair),
   KILL_MAJORITY(Layer.INDEX, ProcessFaults::killMajority),
   KILL_ALL(Layer.INDEX, ProcessFaults::killAllNodes),
   STOP(Layer.INDEX, ProcessFaults::stopNode),
@@ -25,6 +26,7 @@ enum Fault {
   PARTITION(Layer.NETWORK, NetworkFaults::isolateNode),
   ONE_WAY_PARTITION(Layer.NETWORK, NetworkFaults::blockOneDirection),
   PARTIAL_PARTITION(Layer.NETWORK, NetworkFaults::cutOneLink),
+  SPLIT_PARTITION(Layer.NETWORK, NetworkFaults::splitCluster),
   TOTAL_PARTITION(Layer.NETWORK, NetworkFaults::isolateAllNodes),
   STORE_PARTITION(Layer.NETWORK, NetworkFaults::delayStoreRequests),
   CLOCK_JUMP(Layer.ENVIRONMENT, HostFaults::jumpClock),

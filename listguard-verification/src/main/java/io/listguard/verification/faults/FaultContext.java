@@ -19,17 +19,20 @@ import java.util.random.RandomGenerator;
  * What one fault acts on.
  *
  * @param nodes the index nodes in random order; the first is the fault's target
+ * @param combined whether the round may have a second fault
  */
 record FaultContext(
     LocalCluster cluster,
     ProxyNetwork network,
     List<ClusterProcess> nodes,
+    boolean combined,
     RunDirectory directory,
     Findings findings,
     RandomGenerator random) {
   /** Longer than an election, so that a minority has had time to elect a leader if it can. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
 
+  private static final Duration MIN_CHECKED_FAULT_DURATION = Duration.ofSeconds(2);
   private static final Duration MIN_UPLOAD_LEASE = Duration.ofSeconds(15);
   private static final int UPLOAD_LEASE_LAG_BOUNDS = 4;
 
@@ -58,6 +61,17 @@ record FaultContext(
 
   void holdFault() {
     sleepUninterruptibly(pickDuration());
+  }
+
+  /**
+   * Holds a fault of one node, and then requires service from the others. A short fault is not
+   * checked, so that it can end before the elections do.
+   */
+  void holdToleratedFault(Duration duration) {
+    sleepUninterruptibly(duration);
+    if (!combined && duration.compareTo(MIN_CHECKED_FAULT_DURATION) >= 0) {
+      directory.checkService();
+    }
   }
 
   /** Waits, and tells the checker that no quorum exists meanwhile. */

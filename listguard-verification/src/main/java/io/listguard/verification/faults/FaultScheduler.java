@@ -60,23 +60,27 @@ final class FaultScheduler implements Closeable {
       remainingInCycle.addAll(shuffleCopy(faults));
     }
     Fault first = remainingInCycle.remove(0);
-    List<CompletableFuture<Void>> running = new ArrayList<>(List.of(startFault(first, directory)));
-    if (random.nextBoolean()) {
+    boolean combined = random.nextBoolean();
+    List<CompletableFuture<Void>> running =
+        new ArrayList<>(List.of(startFault(first, combined, directory)));
+    if (combined) {
       shuffleCopy(faults).stream()
           .filter(fault -> fault.layer != first.layer)
           .findFirst()
-          .ifPresent(second -> running.add(startFault(second, directory)));
+          .ifPresent(second -> running.add(startFault(second, combined, directory)));
     }
     running.forEach(CompletableFuture::join);
     cluster.start();
   }
 
-  private CompletableFuture<Void> startFault(Fault fault, RunDirectory directory) {
+  private CompletableFuture<Void> startFault(
+      Fault fault, boolean combined, RunDirectory directory) {
     var context =
         new FaultContext(
             cluster,
             network,
             shuffleCopy(nodes),
+            combined,
             directory,
             findings,
             new Random(random.nextLong()));

@@ -93,8 +93,12 @@ final class Findings {
       } else if (operation.call() instanceof Call.ConditionalPut) {
         incrementCount("checked_conditional_write_count");
       }
-    } else if (result instanceof Result.Listed) {
+    } else if (result instanceof Result.Listed listed) {
       incrementCount("checked_listing_count");
+      int pageSize = ((Call.ListDirectory) operation.call()).pageSize();
+      if (pageSize > 0 && listed.entries().size() > pageSize) {
+        incrementCount("checked_paged_listing_count");
+      }
     }
     if (outages.stream().anyMatch(outage -> outage.containsTime(operation.startNanos()))) {
       incrementCount("started_without_quorum_count");
@@ -133,7 +137,11 @@ final class Findings {
   }
 
   void incrementCount(String name) {
-    counts.merge(name, 1L, Long::sum);
+    addCount(name, 1);
+  }
+
+  void addCount(String name, long increment) {
+    counts.merge(name, increment, Long::sum);
   }
 
   /** Logs with the wall clock of the nodes' logs and the monotonic clock of the histories. */

@@ -21,7 +21,8 @@ final class HostFaults {
   private enum Parameter {
     CLOCK_OFFSET_SECONDS(0),
     SYNC_DELAY_MILLIS(8),
-    DISK_FULL(16);
+    DISK_FULL(16),
+    DELAYED_SYNC_COUNT(24);
 
     private final int byteOffset;
 
@@ -57,6 +58,12 @@ final class HostFaults {
 
   static void delaySyncs(FaultContext context) throws IOException {
     holdParameter(context, Parameter.SYNC_DELAY_MILLIS, context.random().nextLong(50, 2000));
+    long syncCount =
+        ByteBuffer.wrap(Files.readAllBytes(getControlFile(context.getTarget())))
+            .order(ByteOrder.nativeOrder())
+            .getLong(Parameter.DELAYED_SYNC_COUNT.byteOffset);
+    writeParameter(context.getTarget(), Parameter.DELAYED_SYNC_COUNT, 0);
+    context.findings().addCount("delayed_sync_count", syncCount);
   }
 
   /** A node may stop when a write fails, so it is restarted once there is space again. */

@@ -1,6 +1,7 @@
 package io.listguard.verification.faults;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.common.Settings;
@@ -55,7 +56,18 @@ final class NetworkFaults {
 
   static void isolateNode(FaultContext context) throws IOException {
     String name = context.getTarget().getName();
-    holdPartition(context, route -> route.involvesProcess(name));
+    blockPeerRoutes(context, route -> route.involvesProcess(name));
+    context.holdToleratedFault(context.pickDuration());
+    healPartition(context);
+  }
+
+  /** With more than three nodes, each side can have the majority of some groups. */
+  static void splitCluster(FaultContext context) throws IOException {
+    List<String> side =
+        Lists.transform(
+            context.nodes().subList(0, context.nodes().size() / 2), ClusterProcess::getName);
+    holdPartition(
+        context, route -> side.contains(route.sender()) != side.contains(route.receiver()));
   }
 
   static void blockOneDirection(FaultContext context) throws IOException {
@@ -77,9 +89,13 @@ final class NetworkFaults {
 
   private static void holdPartition(FaultContext context, Predicate<Route> routes)
       throws IOException {
-    context.network().blockRoutes(routes.and(route -> !route.involvesProcess(STORE)));
+    blockPeerRoutes(context, routes);
     context.holdFault();
     healPartition(context);
+  }
+
+  private static void blockPeerRoutes(FaultContext context, Predicate<Route> routes) {
+    context.network().blockRoutes(routes.and(route -> !route.involvesProcess(STORE)));
   }
 
   /** Either drops the held messages or delivers them late. */

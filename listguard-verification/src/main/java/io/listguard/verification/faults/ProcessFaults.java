@@ -1,7 +1,5 @@
 package io.listguard.verification.faults;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
-
 import io.listguard.launcher.ClusterProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,11 +11,17 @@ final class ProcessFaults {
 
   static void killNode(FaultContext context) throws IOException {
     context.getTarget().kill();
-    context.holdFault();
+    context.holdToleratedFault(context.pickDuration());
   }
 
   static void stopNode(FaultContext context) throws IOException {
     context.getTarget().stop();
+    context.holdToleratedFault(context.pickDuration());
+  }
+
+  /** With more than three nodes, some groups lose their quorum while others keep it. */
+  static void killPair(FaultContext context) throws IOException {
+    killProcesses(context.nodes().subList(0, 2));
     context.holdFault();
   }
 
@@ -40,7 +44,7 @@ final class ProcessFaults {
 
   private static void pauseTarget(FaultContext context, Duration duration) throws IOException {
     context.getTarget().pause();
-    sleepUninterruptibly(duration);
+    context.holdToleratedFault(duration);
     context.getTarget().resume();
   }
 

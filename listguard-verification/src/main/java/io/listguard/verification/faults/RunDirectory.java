@@ -2,8 +2,12 @@ package io.listguard.verification.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterables;
+import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
 import io.listguard.common.Futures;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.AvailabilityChecker.Outage;
 import io.listguard.verification.history.Call;
@@ -16,9 +20,11 @@ import io.listguard.verification.history.Violation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * The parent of a run's subtrees. It starts in the store alone, so its listings are merged, and
@@ -30,6 +36,7 @@ final class RunDirectory {
       List.of("a/", "a/a/", "a/a/a", "a/a/a.b", "a/a.b", "a.b", "c/");
 
   private static final Duration OUTAGE_LOOKUP_INTERVAL = Duration.ofMillis(5);
+  private static final int SERVICE_PROBE_COUNT = 64;
 
   private final String path = "/faults-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final AtomicInteger nextName = new AtomicInteger();
@@ -70,12 +77,15 @@ final class RunDirectory {
     throw new IllegalStateException("No mkdir succeeded for " + Subtree.ANSWER_TIMEOUT);
   }
 
-  /** Writes objects directly to the store, and waits until the store must show them. */
-  Subtree createStoreOnlySubtree() {
+  /**
+   * Writes a few objects and those of {@code extraNames} directly to the store, and waits until the
+   * store must show them.
+   */
+  Subtree createStoreOnlySubtree(List<String> extraNames) {
     Subtree subtree = startSubtree();
     subtree.history().addExisting(new Call.CreateDirectory(subtree.path()));
     int length = 1000;
-    for (String name : STORE_ONLY_ENTRIES) {
+    for (String name : Iterables.concat(STORE_ONLY_ENTRIES, extraNames)) {
       String entryPath = resolveName(subtree.path(), name);
       if (name.endsWith("/")) {
         subtree.history().addExisting(new Call.CreateDirectory(entryPath));
@@ -88,6 +98,34 @@ final class RunDirectory {
     inspector.putObject(subtree.path() + "/c/", new byte[0]);
     sleepUninterruptibly(directWriteDelay);
     return subtree;
+  }
+
+  /** An import changes no answer, so it is not in the history. It may be refused during a fault. */
+  void requestImport(Subtree subtree) {
+    var request = OverlayRequest.newBuilder().setStartImport(subtree.path()).build();
+    Futures.addCallback(
+        inspector.getClient().sendOverlayAsync(request, Subtree.CALL_TIMEOUT),
+        response -> findings.incrementCount("started_import_count"),
+        failure -> findings.incrementCount("refused_import_count"));
+  }
+
+  /** Requires that writes in new directories, which spread over the partitions, succeed. */
+  void checkService() {
+    String probePath = allocatePath();
+    ListGuardClient client = inspector.getClient();
+    try {
+      Futures.runAll(
+              IntStream.range(0, SERVICE_PROBE_COUNT).boxed().toList(),
+              index -> client.createDirectoriesAsync(probePath + "/" + index + "/child"))
+          .join();
+      client.delete(probePath, DeleteMode.RECURSIVE);
+      expectAbsent(probePath);
+      findings.incrementCount("service_check_count");
+    } catch (ListGuardException | CompletionException e) {
+      findings.addViolation(
+          new Violation(
+              Violation.Kind.CALL_FAILED, "With one node unavailable: " + Futures.unwrap(e)));
+    }
   }
 
   /** From now on, {@link #checkAbsentNames} reports a listing that shows {@code childPath}. */

@@ -32,9 +32,15 @@ final class Scenarios {
   private static final int MAX_PENDING_QUERIES = 64;
   private static final Duration MAX_QUERY_INTERVAL = Duration.ofMillis(40);
   private static final int CALLS_PER_WRITER = 100;
+  private static final double PAGED_LISTING_SHARE = 0.25;
+  private static final int MAX_PAGE_COUNT = 6;
   private static final double BATCH_COMMIT_SHARE = 0.3;
   private static final List<Integer> JOB_FILE_COUNTS =
       List.of(10, 10, 10, 10, 10, 10, 100, 100, 100, 100, 100, 1000, 1000, 3000);
+
+  /** More than an import commits at once, and more than the default split threshold. */
+  static final List<String> IMPORTED_NAMES =
+      IntStream.range(0, 4500).mapToObj(Scenarios::formatFileName).toList();
 
   private final Executor threads;
   private final Duration lagBound;
@@ -85,7 +91,29 @@ final class Scenarios {
         () ->
             generateQuery(
                 subtree.path(), getRandom().nextBoolean() ? temporary : output, fileCount),
-        Duration.ofMillis(13 + fileCount / 30));
+        getMaxQueryInterval(fileCount));
+  }
+
+  /** Deletes and renames some of {@link #IMPORTED_NAMES} over about ten lag bounds. */
+  void runChangesDuringImport(Subtree subtree) {
+    int fileCount = IMPORTED_NAMES.size();
+    IntFunction<Call> changeFile =
+        unused -> {
+          sleepUpTo(lagBound.dividedBy(5));
+          String path = formatFilePath(subtree.path(), getRandom().nextInt(fileCount));
+          return getRandom().nextBoolean()
+              ? new Call.Delete(path, false)
+              : new Call.Rename(path, path + ".renamed", false);
+        };
+    sendQueriesUntil(
+        startThreads(1, () -> executeCalls(subtree, WRITER_COUNT * CALLS_PER_WRITER, changeFile)),
+        subtree,
+        () -> generateQuery(subtree.path(), subtree.path(), fileCount),
+        getMaxQueryInterval(fileCount));
+  }
+
+  private static Duration getMaxQueryInterval(int fileCount) {
+    return Duration.ofMillis(13 + fileCount / 30);
   }
 
   /** Queries do not wait for each other, so one that waits for a failed node delays no other. */
@@ -109,6 +137,9 @@ final class Scenarios {
   /** Leaves out reads of file bytes, which cost the store more than they cost the index. */
   private static Call generateIndexQuery(RandomCalls calls) {
     Call query = calls.generateQuery(getRandom());
+    if (query instanceof Call.ListDirectory list) {
+      return generateListing(list.path(), list.recursive(), MAX_PAGE_COUNT);
+    }
     return query instanceof Call.Read ? new Call.Lookup(query.path()) : query;
   }
 
@@ -171,15 +202,28 @@ final class Scenarios {
   private static Call generateQuery(String parent, String directory, int fileCount) {
     String file = formatFilePath(directory, getRandom().nextInt(fileCount));
     return switch (getRandom().nextInt(5)) {
-      case 0 -> new Call.ListDirectory(directory, false);
-      case 1 -> new Call.ListDirectory(parent, getRandom().nextBoolean());
+      case 0 -> generateListing(directory, /* recursive= */ false, fileCount);
+      case 1 -> generateListing(parent, getRandom().nextBoolean(), fileCount);
       case 2 -> new Call.Read(file);
       default -> new Call.Lookup(file);
     };
   }
 
+  /** Some listings get a page size at which {@code entryCount} entries take several pages. */
+  private static Call generateListing(String path, boolean recursive, int entryCount) {
+    int pageSize =
+        getRandom().nextDouble() < PAGED_LISTING_SHARE
+            ? entryCount / getRandom().nextInt(2, MAX_PAGE_COUNT + 1)
+            : 0;
+    return new Call.ListDirectory(path, recursive, pageSize);
+  }
+
   private static String formatFilePath(String directory, int index) {
-    return directory + "/part-" + index;
+    return directory + "/" + formatFileName(index);
+  }
+
+  private static String formatFileName(int index) {
+    return "part-" + index;
   }
 
   private CompletableFuture<Void> startThreads(int threadCount, Runnable task) {

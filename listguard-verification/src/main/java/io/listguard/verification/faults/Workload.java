@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The closed-loop load of a fault run. Each worker runs a scenario on a new subtree, and some
@@ -30,6 +31,8 @@ final class Workload {
   private static final int PRUNING_PROBE_COUNT = 4;
   private static final double KEPT_SUBTREE_SHARE = 0.03;
   private static final double MERGED_SUBTREE_SHARE = 0.4;
+  private static final double IMPORTED_SUBTREE_SHARE = 0.25;
+  private static final int MIN_WORKERS_FOR_LARGE_IMPORTS = 8;
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
@@ -57,17 +60,20 @@ final class Workload {
             subtree -> scenarios.runConflictingCalls(subtree, lagBound.dividedBy(2)),
             subtree -> scenarios.runConflictingCalls(subtree, lagBound.multipliedBy(3)));
     for (int i = 0; i < workerCount; i++) {
-      startWorker(mix.get(i % mix.size()));
+      startWorker(this::createSubtreeWithRandomImport, mix.get(i % mix.size()));
+    }
+    if (workerCount >= MIN_WORKERS_FOR_LARGE_IMPORTS) {
+      startWorker(this::startLargeImport, scenarios::runChangesDuringImport);
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
-      startWorker(probe::observePrune);
+      startWorker(this::createSubtree, probe::observePrune);
     }
     startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
   }
 
-  private void startWorker(Consumer<Subtree> scenario) {
+  private void startWorker(Supplier<Subtree> subtrees, Consumer<Subtree> scenario) {
     Queue<Subtree> recent = new ArrayDeque<>();
-    startLoop(() -> runScenario(scenario, recent), Duration.ZERO);
+    startLoop(() -> runScenario(subtrees.get(), scenario, recent), Duration.ZERO);
   }
 
   /** Repeats {@code step} on its own thread until the workload stops. */
@@ -113,11 +119,29 @@ final class Workload {
     liveSubtrees.parallelStream().forEach(findings::checkSubtree);
   }
 
-  private void runScenario(Consumer<Subtree> scenario, Queue<Subtree> recent) {
-    Subtree subtree =
-        ThreadLocalRandom.current().nextDouble() < MERGED_SUBTREE_SHARE
-            ? directory.createStoreOnlySubtree()
-            : directory.createAuthoritativeSubtree();
+  private Subtree createSubtree() {
+    return ThreadLocalRandom.current().nextDouble() < MERGED_SUBTREE_SHARE
+        ? directory.createStoreOnlySubtree(List.of())
+        : directory.createAuthoritativeSubtree();
+  }
+
+  /** The pruning probes do not use this, because an import's LIST would pass for the pruner's. */
+  private Subtree createSubtreeWithRandomImport() {
+    Subtree subtree = createSubtree();
+    if (ThreadLocalRandom.current().nextDouble() < IMPORTED_SUBTREE_SHARE) {
+      directory.requestImport(subtree);
+    }
+    return subtree;
+  }
+
+  private Subtree startLargeImport() {
+    Subtree subtree = directory.createStoreOnlySubtree(Scenarios.IMPORTED_NAMES);
+    directory.requestImport(subtree);
+    findings.incrementCount("large_import_count");
+    return subtree;
+  }
+
+  private void runScenario(Subtree subtree, Consumer<Subtree> scenario, Queue<Subtree> recent) {
     liveSubtrees.add(subtree);
     scenario.accept(subtree);
     if (ThreadLocalRandom.current().nextDouble() >= KEPT_SUBTREE_SHARE) {

@@ -33,5 +33,10 @@ public sealed interface Call {
 
   record Read(String path) implements Call {}
 
-  record ListDirectory(String path, boolean recursive) implements Call {}
+  /** Reads all pages. A {@code pageSize} of 0 is the server's maximum. */
+  record ListDirectory(String path, boolean recursive, int pageSize) implements Call {
+    public ListDirectory(String path, boolean recursive) {
+      this(path, recursive, 0);
+    }
+  }
 }

@@ -39,7 +39,9 @@ public final class ClientCalls {
     }
     if (call instanceof Call.ListDirectory list) {
       ListOptions options = list.recursive() ? ListOptions.RECURSIVE : ListOptions.CHILDREN;
-      return client.listAsync(list.path(), options).thenApply(ClientCalls::convertListing);
+      return client
+          .listAsync(list.path(), options.withPageSize(list.pageSize()))
+          .thenApply(ClientCalls::convertListing);
     }
     if (call instanceof Call.Read) {
       return client

@@ -19,16 +19,17 @@ struct parameters {
   int64_t clock_offset_seconds;
   int64_t sync_delay_millis;
   int64_t disk_full;
+  int64_t delayed_sync_count;
 };
 
-static const struct parameters no_faults;
-static const volatile struct parameters *parameters = &no_faults;
+static struct parameters no_faults;
+static volatile struct parameters *parameters = &no_faults;
 static const char *data_directory;
 
 __attribute__((constructor)) static void map_control_file(void) {
   data_directory = getenv("LISTGUARD_FAULT_DATA_DIRECTORY");
-  int fd = open(getenv("LISTGUARD_FAULT_CONTROL_FILE"), O_RDONLY);
-  void *mapping = mmap(NULL, sizeof *parameters, PROT_READ, MAP_SHARED, fd, 0);
+  int fd = open(getenv("LISTGUARD_FAULT_CONTROL_FILE"), O_RDWR);
+  void *mapping = mmap(NULL, sizeof *parameters, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   if (mapping == MAP_FAILED) {
     perror("Cannot map LISTGUARD_FAULT_CONTROL_FILE");
     abort();
@@ -55,6 +56,7 @@ static bool reject_write(int fd) {
 static int sync_after_delay(long syscall_number, int fd) {
   int64_t delay_millis = parameters->sync_delay_millis;
   if (delay_millis > 0) {
+    __atomic_add_fetch(&parameters->delayed_sync_count, 1, __ATOMIC_RELAXED);
     usleep(delay_millis * 1000);
   }
   return syscall(syscall_number, fd);

@@ -63,6 +63,10 @@ public final class HighWaterMark {
 
   /** Clears every flag unless the log on disk is of the recorded run and reaches the mark. */
   void validate(long diskRunId, long diskPosition) {
+    long lostBytes = memory.getLong(POSITION_OFFSET) - diskPosition;
+    if (lostBytes > 0) {
+      LOG.warn("The log has lost {} synced bytes, so each replica catches up first", lostBytes);
+    }
     if (memory.getLong(RUN_ID_OFFSET) != diskRunId
         || memory.getLong(POSITION_OFFSET) > diskPosition) {
       memory.put(FLAGS_OFFSET, new byte[memory.capacity() - FLAGS_OFFSET]);
