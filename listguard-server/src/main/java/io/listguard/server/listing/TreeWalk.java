@@ -33,6 +33,7 @@ final class TreeWalk {
   private static final Duration MAX_PAGE_DURATION = Duration.ofMillis(500);
 
   private static final int MAX_PREFETCHED_DIRECTORIES = 16;
+  private static final int MAX_LOOKAHEAD_DIRECTORIES = 32;
   private static final int MAX_SMALL_ENTRY_COUNT = 2048;
   private static final int MAX_READ_AHEAD_ENTRY_COUNT = 8192;
 
@@ -45,6 +46,9 @@ final class TreeWalk {
   private long previousPagesEntryCount;
   private long deadlineNanos;
   private boolean truncated;
+
+  /** How many directories in a row were read completely by their first batch. */
+  private int smallDirectoryCount;
 
   TreeWalk(Scheduler scheduler, SnapshotReader reader, PageQuery query, long timestamp) {
     this.scheduler = scheduler;
@@ -84,13 +88,7 @@ final class TreeWalk {
   /** Estimates the number of entries that this traversal keeps in memory between two pages. */
   int estimateBufferedEntryCount() {
     return Ints.saturatedCast(
-        writer.getEntryCount()
-            + stack.stream()
-                .mapToLong(
-                    frame ->
-                        frame.batch.size()
-                            + (long) frame.subdirectories.size() * MAX_SMALL_ENTRY_COUNT)
-                .sum());
+        writer.getEntryCount() + stack.stream().mapToLong(Frame::estimateEntryCount).sum());
   }
 
   private CompletableFuture<Page> fillPage() {
@@ -129,11 +127,28 @@ final class TreeWalk {
         writeEntry(frame.keyPrefix, child.entry());
       }
       if (query.recursive() && child.directory() != null) {
-        return frame.enterSubdirectory().thenApplyAsync(stack::offerFirst, scheduler);
+        return descendInto(frame.enterSubdirectory());
       }
       frame.nextIndex++;
     }
     return CompletableFuture.completedFuture(false);
+  }
+
+  private CompletableFuture<Boolean> descendInto(CompletableFuture<Frame> subdirectory) {
+    if (subdirectory.isDone()) {
+      return subdirectory.thenApply(this::pushFrame);
+    }
+    // Siblings alone give no concurrency in a tree whose directories have few subdirectories.
+    int remainingCount = Math.min(smallDirectoryCount, MAX_LOOKAHEAD_DIRECTORIES);
+    for (Frame frame : stack) {
+      remainingCount = frame.prefetchDescendants(remainingCount);
+    }
+    return subdirectory.thenApplyAsync(this::pushFrame, scheduler);
+  }
+
+  private boolean pushFrame(Frame frame) {
+    smallDirectoryCount = frame.isFullyScanned() ? smallDirectoryCount + 1 : 0;
+    return stack.offerFirst(frame);
   }
 
   private void writeEntry(byte[] keyPrefix, BlockEntry entry) {
@@ -240,13 +255,56 @@ final class TreeWalk {
       entryCountAtLastDescent = entryCount;
       prefetchCount = small ? Math.min(prefetchCount + 1, MAX_PREFETCHED_DIRECTORIES) : 1;
       prefetchIndex = Math.max(prefetchIndex, nextIndex++);
-      while (subdirectories.size() < prefetchCount && prefetchIndex < batch.size()) {
+      openSubdirectories(prefetchCount);
+      return subdirectories.remove();
+    }
+
+    /**
+     * Opens the next {@code count} known directories under this one, in traversal order, and
+     * returns the unused part of {@code count}. A merged or partly scanned directory uses all of
+     * it.
+     */
+    int prefetchDescendants(int count) {
+      if (count == 0 || !(contents instanceof PathContents.Authoritative)) {
+        return 0;
+      }
+      for (CompletableFuture<Frame> subdirectory : subdirectories) {
+        count =
+            isOpen(subdirectory) ? subdirectory.join().prefetchDescendants(count - 1) : count - 1;
+        if (count == 0) {
+          return 0;
+        }
+      }
+      int targetCount = subdirectories.size() + count;
+      openSubdirectories(targetCount);
+      return isFullyScanned() ? targetCount - subdirectories.size() : 0;
+    }
+
+    boolean isFullyScanned() {
+      return contents instanceof PathContents.Authoritative directory
+          && !directory.scan().hasNextBatch();
+    }
+
+    long estimateEntryCount() {
+      long entryCount = batch.size();
+      for (CompletableFuture<Frame> subdirectory : subdirectories) {
+        entryCount +=
+            isOpen(subdirectory) ? subdirectory.join().estimateEntryCount() : MAX_SMALL_ENTRY_COUNT;
+      }
+      return entryCount;
+    }
+
+    private static boolean isOpen(CompletableFuture<Frame> frame) {
+      return frame.isDone() && !frame.isCompletedExceptionally();
+    }
+
+    private void openSubdirectories(int targetCount) {
+      while (subdirectories.size() < targetCount && prefetchIndex < batch.size()) {
         Child child = batch.get(prefetchIndex++);
         if (child.directory() != null) {
           subdirectories.add(openSubdirectory(child, child.directory()));
         }
       }
-      return subdirectories.remove();
     }
 
     private CompletableFuture<Frame> openSubdirectory(Child child, Entry entry) {

@@ -196,6 +196,31 @@ class ListingServiceTest {
     assertThat(scanningPageCount).isBetween(1, 10);
   }
 
+  /** Read one directory at a time, these trees exceed the duration of one page. */
+  @ParameterizedTest
+  @ValueSource(strings = {"2,2,2,2,2,2,2,2", "50,1,1,1,1,1,1,1,1,1,1,1"})
+  void readsSmallDirectoriesConcurrentlyAndOnce(String fanOuts) {
+    List<String> keys = new ArrayList<>();
+    List<String> level = List.of("");
+    for (String fanOut : fanOuts.split(",", -1)) {
+      level =
+          level.stream()
+              .flatMap(
+                  key -> IntStream.range(0, Integer.parseInt(fanOut)).mapToObj(i -> key + i + "/"))
+              .toList();
+      keys.addAll(level);
+    }
+    keys.forEach(key -> fixture.createDirectory("/d/" + key));
+    electLeader(fixture.cluster.getGroups(), 1);
+    request.setRecursive(true);
+    long scanCount = fixture.cluster.getShardScanCount();
+
+    assertThat(decodeEntries(listOnNode(0)))
+        .map(ListingEntry::toKey)
+        .isEqualTo(keys.stream().sorted().toList());
+    assertThat(fixture.cluster.getShardScanCount() - scanCount).isEqualTo(keys.size() + 1);
+  }
+
   @Test
   void abandonedTokenExpires() {
     writeFiles(0, 3, "staged");
