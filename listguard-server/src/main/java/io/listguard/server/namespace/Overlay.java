@@ -163,6 +163,17 @@ public final class Overlay {
    * ConflictException} if a merged directory changed while the store was read.
    */
   public CompletableFuture<Boolean> isEmpty(DirectoryEntry directory, long timestamp) {
+    return index
+        .getDirectories()
+        .probeForEntry(directory.getDirectoryId(), timestamp)
+        .thenCompose(
+            found ->
+                found
+                    ? CompletableFuture.completedFuture(false)
+                    : scanForEmptiness(directory, timestamp));
+  }
+
+  private CompletableFuture<Boolean> scanForEmptiness(DirectoryEntry directory, long timestamp) {
     var occupied = new AtomicBoolean();
     var merged = new AtomicBoolean();
     return index

@@ -150,6 +150,20 @@ public final class DirectoryReader {
     return scanEveryShard(directoryId, scan, limit, timestamp);
   }
 
+  /** Returns whether one shard of a split directory has an entry. False proves nothing. */
+  public CompletableFuture<Boolean> probeForEntry(long directoryId, long timestamp) {
+    if (layouts.get(directoryId).shardCount() == 1) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var query = ShardQuery.newBuilder().setScan(ShardQuery.Scan.newBuilder().setLimit(1));
+    return read(
+            directoryId,
+            timestamp,
+            0,
+            layout -> List.of(new ShardCall(layout.getShardPartition(0), query)))
+        .thenApply(read -> !read.slots().isEmpty());
+  }
+
   private CompletableFuture<DirectoryRead> scanEveryShard(
       long directoryId, ShardQuery.Scan.Builder scan, int limit, long timestamp) {
     return read(
