@@ -21,8 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Lookups and mutations.
@@ -34,9 +37,13 @@ final class NamespaceClient {
   private static final Duration MAX_TIMESTAMP_AGE = Duration.ofSeconds(30);
   private static final int MAX_CONCURRENT_RESOLUTIONS = 128;
 
+  /** Only a call whose own deadline is not earlier may wait for {@code end}. */
+  private record PendingCreation(long deadline, CompletableFuture<Void> end) {}
+
   private final RequestSender sender;
   private final Scheduler scheduler;
   private final HandleCache handles = new HandleCache();
+  private final Map<NamespacePath, PendingCreation> pendingCreations = new ConcurrentHashMap<>();
 
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
@@ -138,12 +145,30 @@ final class NamespaceClient {
         : resolved;
   }
 
+  /**
+   * Concurrent calls wait for one creation, instead of contending for the name. They do not share
+   * its result, which may be from before they began, but resolve {@code path} again.
+   */
   private CompletableFuture<ResolvedDirectory> createUnlessPresent(
       NamespacePath path, long deadline) {
+    var own = new PendingCreation(deadline, new CompletableFuture<>());
+    PendingCreation first =
+        pendingCreations.merge(
+            path, own, (running, unused) -> running.deadline() - deadline <= 0 ? running : own);
+    Supplier<CompletableFuture<ResolvedDirectory>> resolveAgain =
+        () -> resolve(path, /* createMissing= */ true, deadline);
+    if (!first.equals(own)) {
+      return first.end().thenCompose(unused -> resolveAgain.get());
+    }
     return Calls.recover(
-        createDirectory(path, /* createParents= */ true, deadline),
+        Futures.call(() -> createDirectory(path, /* createParents= */ true, deadline))
+            .whenComplete(
+                (created, failure) -> {
+                  pendingCreations.remove(path, own);
+                  own.end().complete(null);
+                }),
         ErrorCode.ALREADY_EXISTS,
-        () -> resolve(path, /* createMissing= */ true, deadline));
+        resolveAgain);
   }
 
   private CompletableFuture<Response> resolveAndApply(

@@ -21,7 +21,9 @@ import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -45,6 +47,7 @@ final class FakeIndex implements RpcTransport {
   Endpoints endpoints = Endpoints.getDefaultInstance();
   long directoryId = 1;
   long incarnation = 1;
+  final Set<String> missingDirectories = new HashSet<>();
   int createdFileCount;
   int attemptCount;
 
@@ -116,6 +119,9 @@ final class FakeIndex implements RpcTransport {
       return Response.newBuilder().setLookup(Entry.newBuilder().setFile(file)).build();
     }
     if (request.hasResolve()) {
+      if (missingDirectories.contains(request.getResolve().getPath())) {
+        return createFailure(ErrorCode.NOT_FOUND, false);
+      }
       return Response.newBuilder()
           .setResolve(DirectoryHandle.newBuilder().setDirectoryId(directoryId))
           .build();
@@ -128,7 +134,18 @@ final class FakeIndex implements RpcTransport {
     if (ageNanos > Duration.ofMinutes(1).toNanos()) {
       return createFailure(ErrorCode.REQUEST_EXPIRED, false);
     }
-    return loggedResults.computeIfAbsent(mutation.getRequestId(), unused -> createFile(mutation));
+    return loggedResults.computeIfAbsent(
+        mutation.getRequestId(),
+        unused -> mutation.hasCreateDirectory() ? createDirectory(mutation) : createFile(mutation));
+  }
+
+  private Response createDirectory(MutationRequest mutation) {
+    if (!missingDirectories.remove(mutation.getCreateDirectory().getTarget().getPath())) {
+      return createFailure(ErrorCode.ALREADY_EXISTS, true);
+    }
+    var response = Response.newBuilder();
+    response.getMutationBuilder().getCreatedDirectoryBuilder().setDirectoryId(directoryId);
+    return response.build();
   }
 
   private Response createFile(MutationRequest mutation) {

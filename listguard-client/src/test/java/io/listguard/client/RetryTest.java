@@ -3,9 +3,11 @@ package io.listguard.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.client.FakeIndex.Fault;
+import io.listguard.common.Futures;
 import io.listguard.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,20 @@ class RetryTest {
     index.attemptCount = 0;
     assertThat(awaitFailure(putFile())).isEmpty();
     assertThat(index.attemptCount).isOne();
+  }
+
+  @Test
+  void concurrentCallsCreateEachMissingParentOnce() {
+    index.missingDirectories.addAll(List.of("/a", "/a/b", "/a/b/c"));
+    CompletableFuture<Void> puts =
+        Futures.runAll(
+            Collections.nCopies(100, "/a/b/c/file"),
+            path -> client.putAsync(path, new byte[0], CreateOptions.OVERWRITE.withParents()));
+
+    assertThat(awaitFailure(puts)).isEmpty();
+    assertThat(index.createdFileCount).isEqualTo(100);
+    // Two resolves and a commit per file, two resolves of ancestors, and three directories.
+    assertThat(index.attemptCount).isEqualTo(305);
   }
 
   @Test
