@@ -16,6 +16,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
@@ -23,6 +24,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -32,6 +34,7 @@ public final class StorageEngine implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int CACHE_SHARD_BITS = 4;
   private static final double CACHE_INDEX_SHARE = 0.5;
+  private static final int TABLE_TAG_BYTES = 1;
 
   /** A scan that skips this many delete markers or old values in a memtable causes its flush. */
   private static final int FLUSH_TRIGGER_SKIP_COUNT = 20_000;
@@ -63,15 +66,13 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   public StorageEngine(long blockCacheBytes, long writeBufferBytes) {
-
-    // Memtables, indexes and filters are charged to the cache, so its capacity bounds them all.
+    // Indexes and filters are charged to the cache. Memtables are not: blocks would take their
+    // share
+    // after each flush, while malloc retains the memory (journal/141-native-memory.md).
     Cache cache =
-        register(
-            new LRUCache(
-                blockCacheBytes + writeBufferBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_SHARE));
+        register(new LRUCache(blockCacheBytes, CACHE_SHARD_BITS, false, CACHE_INDEX_SHARE));
     options =
-        register(
-            new Options(createDatabaseOptions(cache, writeBufferBytes), createTableOptions(cache)));
+        register(new Options(createDatabaseOptions(writeBufferBytes), createTableOptions(cache)));
     options.setTablePropertiesCollectorFactory(
         List.of(
             register(
@@ -81,10 +82,12 @@ public final class StorageEngine implements AutoCloseable {
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
   }
 
-  private DBOptions createDatabaseOptions(Cache cache, long writeBufferBytes) {
+  private DBOptions createDatabaseOptions(long writeBufferBytes) {
+    // The Java binding requires a cache. This one holds only the memtables' reservations.
+    Cache reservations = register(new LRUCache(writeBufferBytes));
     return register(new DBOptions())
         .setCreateIfMissing(true)
-        .setWriteBufferManager(register(new WriteBufferManager(writeBufferBytes, cache)))
+        .setWriteBufferManager(register(new WriteBufferManager(writeBufferBytes, reservations)))
         .setMaxBackgroundJobs(
             Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
         .setBytesPerSync(1 << 20)
@@ -117,10 +120,16 @@ public final class StorageEngine implements AutoCloseable {
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.01)
         .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_DELETIONS)
-        .setTargetFileSizeBase(16 << 20)
-        .setMaxBytesForLevelBase(64 << 20)
+        // A flush of a few MB spans every table and rewrites the base level, so that level is
+        // small. With one table per file, later compactions skip the tables that did not change
+        // (journal/017-compaction.md).
+        .setMaxBytesForLevelBase(16 << 20)
+        .setTargetFileSizeBase(4 << 20)
+        .setSstPartitionerFactory(register(new SstPartitionerFixedPrefixFactory(TABLE_TAG_BYTES)))
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setBottommostCompressionOptions(
+            register(new CompressionOptions()).setLevel(1).setEnabled(true));
   }
 
   private <T extends AbstractNativeReference> T register(T resource) {

@@ -5,6 +5,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RowStoreTest {
@@ -73,6 +75,26 @@ final class RowStoreTest {
   }
 
   @Test
+  @Timeout(60)
+  void compactionGivesEachTableAndTheAppliedIndexAFile() throws Exception {
+    int flushCount = engine.options.level0FileNumCompactionTrigger();
+    for (int flush = 1; flush <= flushCount; flush++) {
+      putRow("a-key", "value" + flush);
+      putRow("b-key" + flush, "value");
+      store.createCheckpoint(directory.resolve("checkpoint-" + flush));
+    }
+    while (countSstFiles() >= flushCount) {
+      Thread.sleep(10);
+    }
+    store.close();
+    openStore();
+
+    assertThat(countSstFiles()).isEqualTo(3);
+    assertThat(store.getAppliedIndex()).isEqualTo(2L * flushCount);
+    assertThat(store.get(copyFromUtf8("a-key"))).isEqualTo(copyFromUtf8("value" + flushCount));
+  }
+
+  @Test
   void checksumCoversTheRowsAtTheTimeOfTheCall() {
     putRow("key", "first");
     long expected = store.computeChecksum(directExecutor()).join();
@@ -109,6 +131,12 @@ final class RowStoreTest {
     store.close();
     assertThatThrownBy(() -> store.get(END_KEY)).isInstanceOf(IllegalStateException.class);
     assertThat(failures).isEmpty();
+  }
+
+  private long countSstFiles() throws IOException {
+    return MoreFiles.listFiles(directory.resolve("rows")).stream()
+        .filter(file -> MoreFiles.getFileExtension(file).equals("sst"))
+        .count();
   }
 
   private void putRow(String key, String value) {
