@@ -84,6 +84,10 @@ public enum ProcessRole {
             // The JDK calls System.gc() to free direct buffers, which must not stop the world.
             "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:+ExitOnOutOfMemoryError");
+    if (this == INDEX) {
+      // Evicted listing blocks accumulate up to this limit, whose default grows with the heap.
+      options.add("-XX:MaxDirectMemorySize=2g");
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }

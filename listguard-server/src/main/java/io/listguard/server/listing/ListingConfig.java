@@ -23,7 +23,7 @@ public record ListingConfig(
       Setting.ofSize(
           "listing.cache-size",
           "768MiB",
-          "Memory for cached listings, most of it outside the heap. A file takes about 15 bytes.");
+          "Memory for cached listings, about 15 bytes per file. Keep it 1 GiB below `-XX:MaxDirectMemorySize`.");
   private static final Setting<Integer> MAX_MERGED_KEYS =
       Setting.ofInt(
           "listing.max-merged-keys",
