@@ -99,9 +99,11 @@ final class DiskFaults {
   static void corruptFile(FaultContext context) throws IOException {
     ClusterProcess node = context.getTarget();
     node.kill();
+    // Each group has a manifest, so a uniform choice would rarely be the shared log.
+    Path directory = node.getDataDirectory().resolve(context.random().nextBoolean() ? "log" : "");
     Path path =
         context.pickElement(
-            listNonEmptyFiles(node.getDataDirectory()).stream()
+            listNonEmptyFiles(directory).stream()
                 .filter(file -> file.getFileName().toString().matches(DATA_FILE_PATTERN))
                 .toList());
     context.findings().logEvent("corrupting " + path);

@@ -7,6 +7,7 @@ import java.io.IOException;
 /** The faults of a run. docs/guarantees.md describes them. */
 enum Fault {
   KILL(Layer.INDEX, ProcessFaults::killNode),
+  KILL_AFTER_RENAME(Layer.INDEX, ProcessFaults::killAfterRename),
   KILL_PAIR(Layer.INDEX, ProcessFaults::killPair),
   KILL_MAJORITY(Layer.INDEX, ProcessFaults::killMajority),
   KILL_ALL(Layer.INDEX, ProcessFaults::killAllNodes),

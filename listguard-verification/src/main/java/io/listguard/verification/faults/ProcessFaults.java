@@ -1,12 +1,19 @@
 package io.listguard.verification.faults;
 
+import io.listguard.common.Futures;
 import io.listguard.launcher.ClusterProcess;
+import io.listguard.verification.history.Call;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Crashes, restarts and pauses of index nodes. */
 final class ProcessFaults {
+  private static final int RENAME_COUNT = 6;
+
   private ProcessFaults() {}
 
   static void killNode(FaultContext context) throws IOException {
@@ -17,6 +24,30 @@ final class ProcessFaults {
   static void stopNode(FaultContext context) throws IOException {
     context.getTarget().stop();
     context.holdToleratedFault(context.pickDuration());
+  }
+
+  /** Kills the target while acknowledged renames may be in the sequencer's log alone. */
+  static void killAfterRename(FaultContext context) throws IOException {
+    Subtree subtree = context.directory().createAuthoritativeSubtree();
+    List<Call> renames = new ArrayList<>();
+    for (int i = 0; i < RENAME_COUNT; i++) {
+      String parent = subtree.path() + "/" + i;
+      subtree.executeUntilAnswered(new Call.CreateDirectory(parent));
+      subtree.executeUntilAnswered(new Call.CreateDirectory(parent + "/old"));
+      renames.add(new Call.Rename(parent + "/old", parent + "/new", false));
+    }
+    Optional<ProcessHandle> target = context.getTarget().findHandle();
+    var remainingCount = new AtomicInteger(context.random().nextInt(1, RENAME_COUNT + 1));
+    Runnable countResult =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            target.ifPresent(ProcessHandle::destroyForcibly);
+          }
+        };
+    Futures.runAll(renames, rename -> subtree.startCall(rename).thenRun(countResult)).join();
+    context.getTarget().kill();
+    subtree.readBack(/* maxFileCount= */ 0);
+    context.findings().checkSubtree(subtree);
   }
 
   /** With more than three nodes, some groups lose their quorum while others keep it. */
