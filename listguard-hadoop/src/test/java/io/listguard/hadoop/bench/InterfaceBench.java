@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
@@ -26,7 +27,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
@@ -36,6 +40,9 @@ public final class InterfaceBench {
 
   private interface Api {
     long hashListing(String directory) throws IOException;
+
+    /** Hashes the absolute paths of all files under {@code directory}. */
+    long hashTree(String directory) throws IOException;
 
     long getLength(String path) throws IOException;
 
@@ -49,6 +56,14 @@ public final class InterfaceBench {
     public long hashListing(String directory) throws IOException {
       return client.list(directory).stream()
           .mapToLong(entry -> FileNames.hashName(entry.name()))
+          .sum();
+    }
+
+    @Override
+    public long hashTree(String directory) throws IOException {
+      return client.list(directory, ListOptions.RECURSIVE).stream()
+          .filter(entry -> !entry.isDirectory())
+          .mapToLong(entry -> FileNames.hashName(directory + "/" + entry.name()))
           .sum();
     }
 
@@ -75,6 +90,25 @@ public final class InterfaceBench {
     }
 
     @Override
+    public long hashTree(String directory) throws IOException {
+      long hash = 0;
+      for (var files = fileSystem.listFiles(new Path(directory), true); files.hasNext(); ) {
+        hash += hashPath(files.next());
+      }
+      return hash;
+    }
+
+    long hashGlob(String pattern) throws IOException {
+      return Stream.of(fileSystem.globStatus(new Path(pattern)))
+          .mapToLong(HadoopApi::hashPath)
+          .sum();
+    }
+
+    private static long hashPath(FileStatus status) {
+      return FileNames.hashName(status.getPath().toUri().getPath());
+    }
+
+    @Override
     public long getLength(String path) throws IOException {
       return fileSystem.getFileStatus(new Path(path)).getLen();
     }
@@ -97,12 +131,23 @@ public final class InterfaceBench {
   private record GatewayApi(ObjectStore gateway) implements Api {
     @Override
     public long hashListing(String directory) {
+      return hashKeys(
+          ListRequest.ofDirectory(directory.substring(1) + "/"), InterfaceBench::hashLastName);
+    }
+
+    @Override
+    public long hashTree(String directory) {
+      return hashKeys(
+          ListRequest.ofPrefix(directory.substring(1) + "/"), key -> FileNames.hashName("/" + key));
+    }
+
+    private long hashKeys(ListRequest request, ToLongFunction<String> hashKey) {
       var hash = new LongAdder();
       ListPages.visit(
               gateway::listObjects,
-              ListRequest.ofDirectory(directory.substring(1) + "/"),
+              request,
               page -> {
-                page.objects().forEach(object -> hash.add(hashLastName(object.key())));
+                page.objects().forEach(object -> hash.add(hashKey.applyAsLong(object.key())));
                 return CompletableFuture.completedFuture(true);
               })
           .join();
@@ -137,6 +182,15 @@ public final class InterfaceBench {
     }
 
     @Override
+    public long hashTree(String directory) throws IOException {
+      return runCommand("ls", "-R", directory)
+          .lines()
+          .filter(line -> !line.endsWith("/"))
+          .mapToLong(FileNames::hashName)
+          .sum();
+    }
+
+    @Override
     public long getLength(String path) throws IOException {
       return Long.parseLong(runCommand("stat", path).replaceAll("(?s).*\nlength +(\\d+).*", "$1"));
     }
@@ -167,6 +221,7 @@ public final class InterfaceBench {
 
   private final BenchOptions options;
   private final Api javaApi = new JavaApi(ListGuardClient.fromEnvironment());
+  private final HadoopApi hadoopApi;
   private final Map<String, Api> apis = new LinkedHashMap<>();
 
   private InterfaceBench(BenchOptions options) throws Exception {
@@ -174,8 +229,9 @@ public final class InterfaceBench {
     Map<String, String> environment = new HashMap<>(System.getenv());
     environment.put(
         "LISTGUARD_STORE_ENDPOINT", environment.getOrDefault("LISTGUARD_GATEWAY_ENDPOINT", ""));
+    hadoopApi = new HadoopApi(options.openFileSystems().get(0));
     apis.put("java", javaApi);
-    apis.put("hadoop", new HadoopApi(options.openFileSystems().get(0)));
+    apis.put("hadoop", hadoopApi);
     apis.put("gateway", new GatewayApi(new S3ObjectStore(S3Config.fromEnvironment(environment))));
     apis.put("cli", new CommandLineApi(environment.getOrDefault("LISTGUARD", "listguard")));
   }
@@ -195,6 +251,34 @@ public final class InterfaceBench {
     for (int entryCount : options.getIntegers("sizes")) {
       measureDirectory(entryCount);
     }
+    measureTree("wide", 10_000, index -> "customer=" + index + "/");
+    measureTree(
+        "deep", 2048, index -> Integer.toBinaryString(2048 + index).replaceAll("[01]", "$0/"));
+    measureTree(
+        "unicode", 10_000, index -> "città=東京 " + index % 20 + "/" + "données 😀".repeat(16));
+  }
+
+  /**
+   * {@code getPrefix} gives each file's relative path up to its generated name, at equal depths.
+   */
+  private void measureTree(String shape, int fileCount, IntFunction<String> getPrefix)
+      throws Exception {
+    String root = options.resolvePath(shape).toString();
+    List<String> paths =
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> root + "/" + getPrefix.apply(index) + FileNames.getName(index))
+            .toList();
+    ClosedLoop.runAll(256, fileCount, (caller, index) -> javaApi.createFile(paths.get(index)));
+    long expectedHash = paths.stream().mapToLong(FileNames::hashName).sum();
+    measureOperation(
+        "tree_" + shape,
+        api -> (caller, index) -> checkEqual(root, expectedHash, api.hashTree(root)));
+    String pattern =
+        root + paths.get(0).substring(root.length()).replaceAll("[^/]+", "*") + ".parquet";
+    ClosedLoop.Operation glob =
+        (caller, index) -> checkEqual(pattern, expectedHash, hadoopApi.hashGlob(pattern));
+    warmUp(glob);
+    System.out.printf(Locale.ROOT, "%-24s%10.2f%n", "glob_" + shape, measureMillis(glob));
   }
 
   private void measureDirectory(int entryCount) throws Exception {
@@ -231,13 +315,20 @@ public final class InterfaceBench {
   private void measureOperation(String name, Function<Api, ClosedLoop.Operation> operation)
       throws Exception {
     for (Api api : apis.values()) {
-      new ClosedLoop(1, options.getDuration("warm-up-seconds")).run(operation.apply(api));
+      warmUp(operation.apply(api));
     }
     System.out.printf("%-14s", name);
     for (Api api : apis.values()) {
-      var result = new ClosedLoop(1, options.getDuration("seconds")).run(operation.apply(api));
-      System.out.printf(Locale.ROOT, "%10.2f", 1000 / result.getRate());
+      System.out.printf(Locale.ROOT, "%10.2f", measureMillis(operation.apply(api)));
     }
     System.out.println();
+  }
+
+  private void warmUp(ClosedLoop.Operation operation) throws Exception {
+    new ClosedLoop(1, options.getDuration("warm-up-seconds")).run(operation);
+  }
+
+  private double measureMillis(ClosedLoop.Operation operation) throws Exception {
+    return 1000 / new ClosedLoop(1, options.getDuration("seconds")).run(operation).getRate();
   }
 }
