@@ -3,9 +3,11 @@ package io.listguard.hadoop;
 import com.google.common.base.Throwables;
 import io.listguard.client.ListGuardException;
 import io.listguard.common.Futures;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -27,6 +29,18 @@ public final class HadoopErrors {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw addCause(new InterruptedIOException("Interrupted while waiting for the index"), e);
+    }
+  }
+
+  /** Returns an empty result if the read of {@code path} fails with {@code NOT_FOUND}. */
+  static <T> Optional<T> awaitIfFound(CompletableFuture<T> read, String path) throws IOException {
+    try {
+      return Optional.of(awaitResult(read));
+    } catch (ListGuardException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw translateFailure(e, path);
     }
   }
 

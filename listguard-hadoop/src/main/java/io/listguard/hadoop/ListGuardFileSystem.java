@@ -16,8 +16,6 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Iterator;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
@@ -110,26 +108,15 @@ public class ListGuardFileSystem extends FileSystem {
     statistics.incrementReadOps(1);
     String target = toClientPath(path);
     FileInfo info =
-        awaitLookup(client.lookupAsync(target), target)
+        HadoopErrors.awaitIfFound(client.lookupAsync(target), target)
             .orElseThrow(() -> new FileNotFoundException("No such file or directory: " + path));
-    return statuses.createStatus(
-        makeQualified(path), info.isDirectory(), info.length(), info.modificationTimeMillis());
-  }
-
-  private static Optional<FileInfo> awaitLookup(CompletableFuture<FileInfo> lookup, String path)
-      throws IOException {
-    try {
-      return Optional.of(HadoopErrors.awaitResult(lookup));
-    } catch (ListGuardException e) {
-      if (e.getCode() == ErrorCode.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw HadoopErrors.translateFailure(e, path);
-    }
+    return statuses.createStatus(makeQualified(path), info);
   }
 
   private boolean isExistingDirectory(String path) throws IOException {
-    return awaitLookup(client.lookupAsync(path), path).filter(FileInfo::isDirectory).isPresent();
+    return HadoopErrors.awaitIfFound(client.lookupAsync(path), path)
+        .filter(FileInfo::isDirectory)
+        .isPresent();
   }
 
   @Override
@@ -257,7 +244,7 @@ public class ListGuardFileSystem extends FileSystem {
 
   private boolean tryRename(String source, String destination) throws IOException {
     if (source.equals(destination)) {
-      return awaitLookup(client.lookupAsync(source), source).isPresent();
+      return HadoopErrors.awaitIfFound(client.lookupAsync(source), source).isPresent();
     }
     try {
       renameExactly(source, destination, /* overwrite= */ false);
@@ -333,6 +320,17 @@ public class ListGuardFileSystem extends FileSystem {
             new LocatedFileStatus(
                 status,
                 status.isFile() ? getFileBlockLocations(status, 0, status.getLen()) : null));
+  }
+
+  @Override
+  public FileStatus @Nullable [] globStatus(Path pattern) throws IOException {
+    return globStatus(pattern, path -> true);
+  }
+
+  @Override
+  public FileStatus @Nullable [] globStatus(Path pattern, PathFilter filter) throws IOException {
+    checkPath(pattern);
+    return new GlobSearch(this, statuses, statistics).findMatches(pattern, filter);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.listguard.hadoop;
 
+import io.listguard.client.FileInfo;
 import io.listguard.client.listing.Listing;
 import io.listguard.protocol.listing.ListingCursor;
 import java.util.Iterator;
@@ -14,7 +15,11 @@ record StatusFactory(String owner, long blockSize) {
   private static final FsPermission DIRECTORY_PERMISSION =
       FsPermission.createImmutable((short) 0777);
 
-  FileStatus createStatus(Path path, boolean isDirectory, long length, long timeMillis) {
+  FileStatus createStatus(Path path, FileInfo info) {
+    return createStatus(path, info.isDirectory(), info.length(), info.modificationTimeMillis());
+  }
+
+  private FileStatus createStatus(Path path, boolean isDirectory, long length, long timeMillis) {
     FsPermission permission = isDirectory ? DIRECTORY_PERMISSION : FILE_PERMISSION;
     return new FileStatus(
         length, isDirectory, 1, blockSize, timeMillis, 0, permission, owner, owner, path);

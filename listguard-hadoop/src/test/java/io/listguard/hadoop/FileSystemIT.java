@@ -10,14 +10,20 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
@@ -45,6 +51,9 @@ class FileSystemIT {
         .extracting(FileStatus::getPath)
         .containsExactly(expected);
     assertThat(fileSystem.listFiles(toPath(""), true).next().getPath()).isEqualTo(expected);
+    assertThat(fileSystem.globStatus(toPath("*/?*")))
+        .extracting(FileStatus::getPath)
+        .containsExactly(expected);
     Path unqualified = Path.getPathWithoutSchemeAndAuthority(expected);
     assertThat(fileSystem.getFileStatus(unqualified).getPath()).isEqualTo(expected);
   }
@@ -104,6 +113,47 @@ class FileSystemIT {
     assertThat(fileSystem.globStatus(toPath("day=*/*.csv")))
         .extracting(FileStatus::getPath)
         .containsExactly(toPath("day=1/a.csv"), toPath("day=2/b.csv"));
+  }
+
+  @Test
+  void globEqualsHadoopsImplementation() throws IOException {
+    for (String file : List.of("a/a/a", "a/b", "a-/é x/b", "b", "*/a", "é x/a/b")) {
+      createFile(fileSystem, toPath(file), false, new byte[file.length()]);
+    }
+    fileSystem.mkdirs(toPath("empty"));
+    // FilterFileSystem does not forward globStatus.
+    var reference = new FilterFileSystem(fileSystem);
+    List<String> components =
+        List.of("*", "*", "a", "b", "a*", "?", "[^a]*", "{a,b}", "{a/a,a/?,none}", "\\*", "é x");
+    var random = new Random(1);
+    List<Path> patterns =
+        new ArrayList<>(
+            List.of(
+                new Path("/"), new Path("none*"), toPath("["), new Path("listguard://other/*")));
+    while (patterns.size() < 100) {
+      Path pattern =
+          toPath(
+              random
+                  .ints(random.nextInt(4), 0, components.size())
+                  .mapToObj(components::get)
+                  .collect(Collectors.joining("/")));
+      patterns.add(random.nextBoolean() ? pattern : Path.getPathWithoutSchemeAndAuthority(pattern));
+    }
+
+    for (Path pattern : patterns) {
+      assertThat(describeGlob(fileSystem, pattern))
+          .as("%s", pattern)
+          .isEqualTo(describeGlob(reference, pattern));
+    }
+  }
+
+  private static String describeGlob(FileSystem fileSystem, Path pattern) {
+    try {
+      return Arrays.toString(fileSystem.globStatus(pattern))
+          + Arrays.toString(fileSystem.globStatus(pattern, path -> !path.getName().equals("b")));
+    } catch (IOException | IllegalArgumentException e) {
+      return e.getClass().getName();
+    }
   }
 
   @Test

@@ -1,0 +1,99 @@
+package io.listguard.hadoop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobExpander;
+import org.apache.hadoop.fs.GlobFilter;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the results of Hadoop's {@code globStatus}, which reads one directory at a time and fails
+ * on a name with a colon. This class reads the directories of each level concurrently.
+ */
+record GlobSearch(
+    ListGuardFileSystem fileSystem, StatusFactory statuses, FileSystem.Statistics statistics) {
+  private static final int MAX_CONCURRENT_READS = 64;
+
+  /** Returns the sorted matches, or null if there are none and {@code pattern} is a plain path. */
+  FileStatus @Nullable [] findMatches(Path pattern, PathFilter filter) throws IOException {
+    List<String> alternatives = GlobExpander.expand(pattern.toUri().getPath());
+    boolean hasWildcard = alternatives.size() > 1;
+    List<FileStatus> matches = new ArrayList<>();
+    for (String alternative : alternatives) {
+      String absolute =
+          fileSystem.toClientPath(new Path(alternative.isEmpty() ? "." : alternative));
+      List<Path> paths = List.of(fileSystem.makeQualified(new Path("/")));
+      List<FileStatus> listed = null;
+      for (String component : Splitter.on('/').omitEmptyStrings().split(absolute)) {
+        var glob = new GlobFilter(component);
+        if (glob.hasPattern()) {
+          hasWildcard = true;
+          listed = listChildren(paths, component.equals("*") ? path -> true : glob);
+          paths = listed.stream().filter(FileStatus::isDirectory).map(FileStatus::getPath).toList();
+        } else {
+          listed = null;
+          byte[] name = component.replaceAll("\\\\(.)", "$1").getBytes(UTF_8);
+          paths =
+              paths.stream()
+                  .map(path -> new ChildPaths(path).resolveName(name, name.length))
+                  .toList();
+        }
+      }
+      matches.addAll(listed == null ? lookUpPaths(paths) : listed);
+    }
+    matches.removeIf(status -> !filter.accept(status.getPath()));
+    return matches.isEmpty() && !hasWildcard
+        ? null
+        : matches.stream().sorted().toArray(FileStatus[]::new);
+  }
+
+  private List<FileStatus> listChildren(List<Path> paths, PathFilter filter) throws IOException {
+    List<FileStatus> children = new ArrayList<>();
+    readExistingPaths(
+        paths,
+        fileSystem.getClient()::listAsync,
+        (path, listing) -> {
+          if (!listing.isFile()) {
+            Iterators.filter(
+                    statuses.iterateListing(path, listing), child -> filter.accept(child.getPath()))
+                .forEachRemaining(children::add);
+          }
+        });
+    return children;
+  }
+
+  private List<FileStatus> lookUpPaths(List<Path> paths) throws IOException {
+    List<FileStatus> found = new ArrayList<>();
+    readExistingPaths(
+        paths,
+        fileSystem.getClient()::lookupAsync,
+        (path, info) -> found.add(statuses.createStatus(path, info)));
+    return found;
+  }
+
+  private <T> void readExistingPaths(
+      List<Path> paths, Function<String, CompletableFuture<T>> read, BiConsumer<Path, T> consumer)
+      throws IOException {
+    statistics.incrementReadOps(paths.size());
+    for (List<Path> group : Lists.partition(paths, MAX_CONCURRENT_READS)) {
+      var results = group.stream().map(fileSystem::toClientPath).map(read).toList().iterator();
+      for (Path path : group) {
+        HadoopErrors.awaitIfFound(results.next(), path.toUri().getPath())
+            .ifPresent(result -> consumer.accept(path, result));
+      }
+    }
+  }
+}
