@@ -44,6 +44,7 @@ public final class PartitionReplay {
     // The options before this experiment.
     options.setMaxBytesForLevelBase(64 << 20).setTargetFileSizeBase(16 << 20);
     options.setLevel0FileNumCompactionTrigger(4);
+    options.setCompactionPriority(CompactionPriority.MinOverlappingRatio);
     options.setSstPartitionerFactory(new SstPartitionerFixedPrefixFactory(0));
     options.setBottommostCompressionOptions(new CompressionOptions().setLevel(3).setEnabled(true));
     for (char letter : variant.toCharArray()) {
@@ -58,6 +59,8 @@ public final class PartitionReplay {
         case 'L' -> options.setLevel0FileNumCompactionTrigger(16);
         case 'm' -> options.setMaxBytesForLevelMultiplier(4);
         case 'n' -> options.setLevelCompactionDynamicLevelBytes(false);
+        case 'o' -> options.setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst);
+        case 'c' -> options.setCompactionPriority(CompactionPriority.ByCompensatedSize);
         case 'u' -> options.setCompactionStyle(CompactionStyle.UNIVERSAL);
         case '4' -> options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
         case 'z' ->
@@ -97,6 +100,9 @@ public final class PartitionReplay {
       }
       writeSecond(second, entryCount);
       sampleReads(second, entryCount);
+      if (second % 300 == 299) {
+        printFiles(arguments[0] + " at " + (second + 1) + " s");
+      }
     }
     double fileCount = (double) seconds * FILES_PER_SECOND;
     System.out.printf(
@@ -114,6 +120,21 @@ public final class PartitionReplay {
         loadedBytes / entryCount, 1.0 * loadMicros / entryCount, maxDiskBytes / 1_000_000, sstCount);
     database.close();
     DurableFiles.deleteDirectory(directory);
+  }
+
+  /** Prints the files, kB and delete markers of each level and table to standard error. */
+  private static void printFiles(String label) {
+    Map<String, long[]> totals = new TreeMap<>();
+    for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
+      int table = file.smallestKey().length == 0 ? 0 : file.smallestKey()[0];
+      long[] total = totals.computeIfAbsent("L" + file.level() + "/" + table, key -> new long[3]);
+      total[0]++;
+      total[1] += file.size() / 1000;
+      total[2] += file.numDeletions();
+    }
+    var line = new StringBuilder(label);
+    totals.forEach((key, total) -> line.append(' ').append(key).append(Arrays.toString(total)));
+    System.err.println(line);
   }
 
   /** Each step of a file's life follows its create or delete by the delay at 90 s of lag. */

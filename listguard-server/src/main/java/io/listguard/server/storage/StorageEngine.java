@@ -16,6 +16,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -126,6 +127,8 @@ public final class StorageEngine implements AutoCloseable {
         .setMaxBytesForLevelBase(16 << 20)
         .setTargetFileSizeBase(4 << 20)
         .setSstPartitionerFactory(register(new SstPartitionerFixedPrefixFactory(TABLE_TAG_BYTES)))
+        // The default priority never picks a small file of delete markers above large files.
+        .setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
         .setBottommostCompressionOptions(
