@@ -61,6 +61,18 @@ class GatewayTest(unittest.TestCase):
             s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key, "ETag": "other"}]})
         self.assertEqual(read_object(key), b"content")
 
+    def test_delete_objects_removes_only_emptied_prefixes(self):
+        keys = [f"bulk/{index % 2}/{index % 3}/{index}" for index in range(12)]
+        keys += ["bulk/top", "bulk/marked/inner/file"]
+        for key in keys + ["bulk/1/2/kept"]:
+            put_object(key)
+        keys = ["bulk/marked/", "bulk/1/", "bulk/1", "bulk//invalid", "bulk/none/file", "bulk/top"] + keys
+        reply = s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys]})
+        self.assertEqual([deleted["Key"] for deleted in reply["Deleted"]], keys)
+        self.assertEqual(list_entries("list_objects_v2", "bulk/"), ["bulk/1/2/kept"])
+        self.assertEqual(list_entries("list_objects_v2", "bulk/", Delimiter="/"), ["bulk/1/"])
+        self.assertEqual(list_entries("list_objects_v2", "bulk/1/", Delimiter="/"), ["bulk/1/2/"])
+
     def test_rename_with_false_condition_keeps_both_objects(self):
         source, destination = "renamed/source", "renamed/destination"
         put_object(source, b"source")

@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -168,36 +169,22 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<Void> deleteObject(String key) {
-    return !isPath(key)
-        ? CompletableFuture.completedFuture(null)
-        : GatewayErrors.translate(
-            () ->
-                deleteWithEmptyParents(
-                    toPath(key), key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE));
+    return deleteObjects(List.of(key)).get(0);
   }
 
-  /** S3 clients expect a prefix to disappear with its last object. */
-  private CompletableFuture<Void> deleteWithEmptyParents(NamespacePath path, DeleteMode mode) {
-    if (path.isRoot()) {
-      return CompletableFuture.completedFuture(null);
+  @Override
+  public List<CompletableFuture<Void>> deleteObjects(List<String> keys) {
+    var deletion = new ObjectDeletion(client, scheduler);
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (String key : keys) {
+      DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;
+      results.add(
+          isPath(key)
+              ? deletion.addTarget(toPath(key), mode)
+              : CompletableFuture.completedFuture(null));
     }
-    return GatewayErrors.ignore(
-            client.deleteAsync(path.toString(), mode).thenApply(unused -> path.getParent()),
-            ErrorCode.NOT_FOUND,
-            ErrorCode.NOT_A_DIRECTORY,
-            ErrorCode.IS_A_DIRECTORY,
-            ErrorCode.DIRECTORY_NOT_EMPTY)
-        .thenCompose(
-            parent ->
-                parent.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : deleteIfEmpty(parent.get()));
-  }
-
-  /** The request has already taken effect, so a failure here does not fail it. */
-  private CompletableFuture<Void> deleteIfEmpty(NamespacePath directory) {
-    return deleteWithEmptyParents(directory, DeleteMode.EMPTY_DIRECTORY)
-        .exceptionally(failure -> null);
+    CompletableFuture<Void> end = deletion.deleteAll();
+    return results.stream().map(result -> end.thenCompose(unused -> result)).toList();
   }
 
   @Override
@@ -216,7 +203,12 @@ final class GatewayBucket implements S3Backend {
             unused ->
                 client.renameAsync(
                     source.toString(), destination.toString(), !condition.expectAbsent()))
-        .thenCompose(unused -> deleteIfEmpty(source.getParent()));
+        .thenCompose(
+            unused -> {
+              var deletion = new ObjectDeletion(client, scheduler);
+              deletion.addParent(source);
+              return deletion.deleteAll();
+            });
   }
 
   @Override

@@ -163,11 +163,10 @@ final class BucketRequests {
     }
     boolean quiet = Boolean.parseBoolean(document.findText("Quiet"));
     return Futures.mapAll(
-            keys,
-            key ->
-                Futures.call(() -> backend.deleteObject(key))
-                    .handle(
-                        (unused, failure) -> Optional.ofNullable(failure).map(S3Errors::convert)))
+            backend.deleteObjects(keys),
+            result ->
+                result.handle(
+                    (unused, failure) -> Optional.ofNullable(failure).map(S3Errors::convert)))
         .thenApply(
             errors -> {
               var xml = new XmlBuilder("DeleteResult");

@@ -1,5 +1,6 @@
 package io.listguard.s3api;
 
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.MultipartUpload;
@@ -63,6 +64,11 @@ public interface S3Backend {
 
   /** Succeeds for an absent key. */
   CompletableFuture<Void> deleteObject(String key);
+
+  /** Returns the result of each key, in order. */
+  default List<CompletableFuture<Void>> deleteObjects(List<String> keys) {
+    return keys.stream().map(key -> Futures.call(() -> deleteObject(key))).toList();
+  }
 
   CompletableFuture<Void> renameObject(String sourceKey, String key, WriteCondition condition);
 
