@@ -21,4 +21,4 @@ p50 / p99 of 4.1 / 29 ms against 5.8 / 53 ms, on 13.6 against 14.6 cores. The re
 | highest rate of creates | 87,600/s | 117,500/s | 142,000/s |
 | index cores at 10,000/s | 3.4 | 4.6 | 4.9 |
 
-Below 9, one directory also loads a partition with more than twice the mean, so 18 stays. Other split thresholds have not been measured.
+Below 9, one directory also loads a partition with more than twice the mean, so 18 stays. Entry 142 compares thresholds.
