@@ -28,6 +28,7 @@ import io.listguard.server.admin.HotDirectories;
 import io.listguard.server.admin.HttpEndpoint;
 import io.listguard.server.admin.NodeMonitor;
 import io.listguard.server.admin.RequestRecorder;
+import io.listguard.server.admin.ResourceMeter;
 import io.listguard.server.admin.StatusCollector;
 import io.listguard.server.admin.StoreLagProbe;
 import io.listguard.server.admin.TokenRegistry;
@@ -197,7 +198,13 @@ public final class IndexNode {
             settings.get(NodeSettings.LAG_BOUND));
     var admin =
         new AdminService(
-            settings.get(NodeSettings.NODE_ID), peers, replicas, monitor, status, tokens);
+            settings.get(NodeSettings.NODE_ID),
+            peers,
+            replicas,
+            monitor,
+            new ResourceMeter(settings.get(NodeSettings.DATA_DIRECTORY)),
+            status,
+            tokens);
 
     startPeerServer(services.createHandler(admin::createHandler));
     resources.register(auditLog::close);

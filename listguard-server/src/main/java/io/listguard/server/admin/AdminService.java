@@ -1,7 +1,5 @@
 package io.listguard.server.admin;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.AdminRequest;
@@ -20,6 +18,7 @@ public record AdminService(
     PeerChannels peers,
     ReplicaHost replicas,
     NodeMonitor monitor,
+    ResourceMeter resources,
     StatusCollector status,
     TokenRegistry tokens) {
 
@@ -37,7 +36,10 @@ public record AdminService(
     return switch (request.getOperationCase()) {
       case GET_CLUSTER_STATUS ->
           status.getClusterStatus(request.getIncludeSurvey()).thenApply(response::setClusterStatus);
-      case GET_NODE_STATUS -> completedFuture(response.setNodeStatus(monitor.getStatus()));
+      case GET_NODE_STATUS ->
+          CompletableFuture.supplyAsync(resources::measureUsage)
+              .thenApply(monitor::getStatus)
+              .thenApply(response::setNodeStatus);
       case CREATE_TOKEN ->
           tokens.createToken(request.getCreateToken()).thenApply(response::setToken);
       case REVOKE_TOKEN_ID ->

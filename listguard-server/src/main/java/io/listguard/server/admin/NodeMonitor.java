@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.ResourceUsage;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.replication.ReplicaStatus;
@@ -71,12 +72,13 @@ public final class NodeMonitor {
     return replicas.getStatus().stream().filter(replica -> replica.leaderId().isEmpty()).count();
   }
 
-  NodeStatus getStatus() {
+  NodeStatus getStatus(ResourceUsage resources) {
     var status =
         NodeStatus.newBuilder()
             .setClientAddress(clientAddress.toString())
             .setUptimeSeconds(ManagementFactory.getRuntimeMXBean().getUptime() / 1000)
             .setConnectionCount(connectionCount.getAsInt())
+            .setResources(resources)
             .addAllHotDirectories(hotDirectories.getReport());
     List<ReplicaStatus> groups = replicas.getStatus();
     groups.forEach(replica -> addReplica(status, replica));

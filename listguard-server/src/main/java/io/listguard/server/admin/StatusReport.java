@@ -56,13 +56,21 @@ public record StatusReport(String summary, List<Section> sections) {
   private static Section describeNodes(ClusterStatus status) {
     return new Section(
         "Nodes",
-        List.of("Node", "State", "Client address", "Uptime", "Connections", "Leader of"),
+        List.of(
+            "Node",
+            "State",
+            "Client address",
+            "Uptime",
+            "Connections",
+            "Memory",
+            "Disk",
+            "Leader of"),
         status.getNodesList().stream().map(StatusReport::describeNode).toList());
   }
 
   private static List<String> describeNode(NodeStatus node) {
     if (!node.getError().isEmpty()) {
-      return createRow(node.getNodeId(), "down", "-", "-", "-", "-");
+      return createRow(node.getNodeId(), "down", "-", "-", "-", "-", "-", "-");
     }
     List<String> groups = new ArrayList<>();
     if (node.getLeadsSequencer()) {
@@ -78,6 +86,8 @@ public record StatusReport(String summary, List<Section> sections) {
         node.getClientAddress(),
         "%d:%02d:%02d".formatted(uptime.toHours(), uptime.toMinutesPart(), uptime.toSecondsPart()),
         node.getConnectionCount(),
+        formatGibibytes(node.getResources().getResidentBytes()),
+        formatGibibytes(node.getResources().getDiskBytes()),
         String.join(", ", groups));
   }
 
@@ -123,6 +133,10 @@ public record StatusReport(String summary, List<Section> sections) {
                         formatCount(rename.getFileCount(), rename.getTruncated()),
                         rename.getPath()))
             .toList());
+  }
+
+  private static String formatGibibytes(long byteCount) {
+    return String.format(Locale.ROOT, "%.1f GiB", byteCount / (double) (1 << 30));
   }
 
   private static String formatShare(long part, long total) {

@@ -145,6 +145,6 @@ final class JobParents {
     ViolationException.checkAnswer(
         "The number of reserved objects",
         1,
-        context.getSimulator().listTruth(NamespacePath.RESERVED_NAME + "/").size());
+        context.countObjects(NamespacePath.RESERVED_NAME + "/"));
   }
 }

@@ -101,7 +101,7 @@ public final class LargeIndexCommand extends ScenarioCommand {
       evictFromPageCache(stopped.getDataDirectory());
     }
     measureDisk(context, node.getDataDirectory());
-    measureStart(context, "cold_cluster_start", nodes);
+    measureStart(context, "cold_start", nodes);
     measureLookups(context);
     measureListings(context);
 
@@ -142,7 +142,7 @@ public final class LargeIndexCommand extends ScenarioCommand {
               name + "_p50_ms", result.latencyMicros().getValueAtPercentile(50) / 1e3);
           context.putFigure(name + "_p99_ms", result.getP99Millis());
         });
-    context.putFigure("max_resident_mib", context.readMaxIndexMemoryKib("VmHWM:") / 1024);
+    context.putFigure("max_resident_gib", context.readPeakResidentGib());
   }
 
   /** Starts a light load in an authoritative directory, whose latency shows the import's effect. */

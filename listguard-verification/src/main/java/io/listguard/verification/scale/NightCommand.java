@@ -1,7 +1,9 @@
 package io.listguard.verification.scale;
 
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code listguard bench night}: a whole night of the nightly cycle, compressed in time. */
@@ -33,6 +36,13 @@ public final class NightCommand extends ScenarioCommand {
 
   @Option(names = "--timeline", paramLabel = "FILE", description = "Receives the samples as CSV.")
   private Path timelineFile = Path.of("night.csv");
+
+  @Mixin private LoadGenerator generator = new LoadGenerator();
+
+  @Override
+  LoadGenerator getGenerator() {
+    return generator;
+  }
 
   private NightlyProfile getProfile() {
     return selectValue(null, NightlyProfile.SMALL, NightlyProfile.ONE_MACHINE);
@@ -57,26 +67,39 @@ public final class NightCommand extends ScenarioCommand {
       var workload =
           new NightlyWorkload(
               context,
-              context.createClients(profile.writerCount, index -> false),
-              context.createClients(profile.writerCount / 3, index -> true),
+              context.createClients(generator.getShare(profile.writerCount), index -> false),
+              context.createClients(generator.getShare(profile.writerCount / 3), index -> true),
               profile.getDirectorySizes());
-      workload.preload(Objects.requireNonNullElse(liveFileCount, profile.fileCount));
+      workload.preload(
+          generator.getShare(Objects.requireNonNullElse(liveFileCount, profile.fileCount)));
+      if (isFullSize()) {
+        // The copies of the preload would raise the p99 of the first tenth.
+        context.waitForEmptyBacklog(JobParents.getAuthoritativeRoot(generator));
+      }
+      context.getBarrier().waitForAll();
       var timeline = new NightTimeline(context, workload, output);
       runNight(context, workload, timeline);
       workload.checkConvergence();
       timeline.writeSample(Map.of());
-      context.putFigure("max_resident_gib", timeline.getMaxResidentGib());
+      context.putFigure("max_resident_gib", context.readPeakResidentGib());
     }
   }
 
   private void runNight(ScenarioContext context, NightlyWorkload workload, NightTimeline timeline)
       throws IOException {
-    int readRate = getProfile().callsPerSecond;
-    int writeRate = selectValue(fileRate, 200, 11_500);
-    long total = selectValue(fileCount, 6000L, 40_000_000L);
+    int readRate = generator.getShare(getProfile().callsPerSecond);
+    int writeRate = generator.getShare(selectValue(fileRate, 200, 11_500));
+    long total =
+        LongMath.divide(
+            selectValue(fileCount, 6000L, 40_000_000L), generator.count, RoundingMode.UP);
     var rates =
         new NightlyMeasurement.Rates(
-            readRate, 2 * readRate, writeRate, writeRate, readRate, readRate / 100);
+            readRate,
+            2 * readRate,
+            writeRate,
+            writeRate,
+            readRate,
+            generator.getShare(getProfile().callsPerSecond / 100));
     long startNanos = System.nanoTime();
     Map<String, OpenLoop> loops = new NightlyMeasurement(context, workload, rates).startLoops();
     List<OpenLoop> writeLoops =
@@ -96,9 +119,9 @@ public final class NightCommand extends ScenarioCommand {
             tenth.getValueAtPercentile(99) / 1e3);
         tenth.reset();
       }
-      if (sample == KILL_SAMPLE) {
+      if (sample == KILL_SAMPLE && !generator.existingCluster) {
         context.getIndexNode(0).kill();
-      } else if (sample == KILL_SAMPLE + 1) {
+      } else if (sample == KILL_SAMPLE + 1 && !generator.existingCluster) {
         context.getIndexNode(0).start();
       }
     }
@@ -111,6 +134,6 @@ public final class NightCommand extends ScenarioCommand {
           context.putFigure(name + "_max_ms", result.latencyMicros().getMaxValue() / 1e3);
           context.addCount("dropped_call_count", result.droppedCount());
         });
-    context.getIndexNode(0).awaitReady();
+    context.getInspector().awaitRecovery();
   }
 }

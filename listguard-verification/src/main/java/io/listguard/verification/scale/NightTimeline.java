@@ -2,18 +2,17 @@ package io.listguard.verification.scale;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.listguard.launcher.ClusterProcess;
 import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.ResourceUsage;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -28,7 +27,6 @@ final class NightTimeline {
   private final Map<String, Long> lastCounts = new HashMap<>();
   private final long startNanos = System.nanoTime();
   private long lastNanos = startNanos;
-  private long maxResidentKib;
 
   NightTimeline(ScenarioContext context, NightlyWorkload workload, Writer output) {
     this.context = context;
@@ -74,18 +72,15 @@ final class NightTimeline {
             .mapToLong(node -> node.getReconciler().getBacklogAgeSeconds())
             .max()
             .orElse(0));
-    OptionalLong tombstoneCount = context.getInspector().countTombstones();
-    row.put("tombstone_count", tombstoneCount.isPresent() ? tombstoneCount.getAsLong() : "NaN");
-    long residentKib = context.readMaxIndexMemoryKib("VmRSS:");
-    long diskKib = 0;
-    for (NodeStatus node : nodes) {
-      ClusterProcess process = context.getIndexNode(node.getNodeId());
-
-      diskKib = Math.max(diskKib, readDiskKib(process));
-    }
-    maxResidentKib = Math.max(maxResidentKib, residentKib);
-    row.put("resident_mib", residentKib / 1024);
-    row.put("disk_mib", diskKib / 1024);
+    row.put("running_node_count", nodes.stream().filter(NodeStatus::hasResources).count());
+    row.put("resident_mib", findMaxMebibytes(nodes, ResourceUsage::getResidentBytes));
+    row.put("disk_mib", findMaxMebibytes(nodes, ResourceUsage::getDiskBytes));
+    // The count scans the index, so one generator takes it for all.
+    OptionalLong tombstoneCount =
+        context.getGenerator().number == 1
+            ? context.getInspector().countTombstones()
+            : OptionalLong.empty();
+    row.put("tombstone_count", tombstoneCount.isPresent() ? tombstoneCount.getAsLong() : "");
     if (lastNanos == startNanos) {
       output.write(String.join(",", row.keySet()) + "\n");
     }
@@ -94,18 +89,8 @@ final class NightTimeline {
     return listings;
   }
 
-  /** {@code du} counts the hard links of checkpoints once, and tolerates files that vanish. */
-  private static long readDiskKib(ClusterProcess process) throws IOException {
-    Process du =
-        new ProcessBuilder("du", "-sk", "--", process.getDataDirectory().toString())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try (var usage = new Scanner(du.getInputStream(), StandardCharsets.UTF_8)) {
-      return usage.nextLong();
-    }
-  }
-
-  double getMaxResidentGib() {
-    return maxResidentKib / (1024.0 * 1024);
+  private static long findMaxMebibytes(
+      List<NodeStatus> nodes, ToLongFunction<ResourceUsage> byteCount) {
+    return nodes.stream().map(NodeStatus::getResources).mapToLong(byteCount).max().orElse(0) >> 20;
   }
 }

@@ -57,7 +57,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     figures.put(
         "backlog_age_seconds",
         getReconcilers().mapToLong(ReconcilerStatus::getBacklogAgeSeconds).max().orElse(0));
-    figures.put("max_resident_gib", context.readMaxIndexMemoryKib("VmHWM:") / (1024.0 * 1024));
+    figures.put("max_resident_gib", context.readPeakResidentGib());
     figures.put("dropped_call_count", droppedCount);
     figures.put("conditions_met", latenciesMet && droppedCount == 0 ? 1 : 0);
     return figures;

@@ -25,6 +25,7 @@ import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.ResourceUsage;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.LagMode;
 import io.listguard.simulator.SimulatorControl;
@@ -34,9 +35,6 @@ import io.listguard.verification.history.Violation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,14 +42,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster, clients and figures of one scenario. The first failure ends the scenario. */
@@ -124,9 +123,12 @@ final class ScenarioContext implements Closeable {
   }
 
   /** Returns the CPU time of this process, as {@code client}, and of each role's processes. */
-  Map<String, Double> getCpuSeconds() {
+  Map<String, Double> getCpuSeconds() throws ListGuardException {
     Map<String, Double> totals = new LinkedHashMap<>();
     totals.put("client", getCpuSeconds(ProcessHandle.current()));
+    if (cluster == null) {
+      totals.put("index", readIndexResources(ResourceUsage::getCpuMillis).getSum() / 1e3);
+    }
     for (ClusterProcess process : getProcesses()) {
       totals.merge(
           ValueType.formatConstant(process.getRole()),
@@ -140,23 +142,15 @@ final class ScenarioContext implements Closeable {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 
-  /** Returns the highest value of a field of Linux's process status, or 0 without such a file. */
-  long readMaxIndexMemoryKib(String fieldLabel) throws IOException {
-    long maxKib = 0;
-    for (ClusterProcess process : getProcesses()) {
-      Optional<Path> statusFile =
-          process
-              .findHandle()
-              .map(handle -> Path.of("/proc/" + handle.pid() + "/status"))
-              .filter(Files::exists);
-      if (process.getRole() == ProcessRole.INDEX && statusFile.isPresent()) {
-        try (var status = new Scanner(statusFile.get(), StandardCharsets.UTF_8)) {
-          status.findWithinHorizon(fieldLabel, 0);
-          maxKib = Math.max(maxKib, status.nextLong());
-        }
-      }
-    }
-    return maxKib;
+  LongSummaryStatistics readIndexResources(ToLongFunction<ResourceUsage> field)
+      throws ListGuardException {
+    return inspector.getStatus().getNodesList().stream()
+        .mapToLong(node -> field.applyAsLong(node.getResources()))
+        .summaryStatistics();
+  }
+
+  double readPeakResidentGib() throws ListGuardException {
+    return readIndexResources(ResourceUsage::getPeakResidentBytes).getMax() / (double) (1 << 30);
   }
 
   ClusterProcess getProcess(String name) {
@@ -367,9 +361,15 @@ final class ScenarioContext implements Closeable {
                 SimulatorSettings.DELETE_LAG.key(), text));
   }
 
-  /** Asks the simulator without lag. */
   boolean hasObjects(String prefix) {
-    return !getSimulator().listTruth(prefix).isEmpty();
+    return countObjects(prefix) > 0;
+  }
+
+  /** Asks the simulator without lag. The store of an existing cluster answers with its lag. */
+  int countObjects(String prefix) {
+    return simulator == null
+        ? inspector.listObjects(prefix).size()
+        : simulator.listTruth(prefix).size();
   }
 
   Explanation.IndexState getIndexState(String path) throws ListGuardException {
