@@ -47,7 +47,11 @@ final class DiskStorage implements ShardStorage {
             // writes.
             .setUnorderedWrite(true)
             // A write stall would block the network threads, and so all reads.
-            .setMaxWriteBufferNumber(8)
+            .setMaxWriteBufferNumber(6)
+            // Most objects are deleted within minutes. Large levels rewrite them less often
+            // meanwhile.
+            .setWriteBufferSize(256L << 20)
+            .setMaxBytesForLevelBase(2L << 30)
             .setMaxBackgroundJobs(6)
             .setLevel0SlowdownWritesTrigger(100)
             .setLevel0StopWritesTrigger(200)

@@ -2,24 +2,30 @@ package io.listguard.verification.scale;
 
 import io.listguard.client.ListGuardException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 
-/** A directory whose one writer alternately creates a new file and deletes the oldest. */
+/**
+ * A directory with two writers, each of which alternately creates a file and deletes its oldest. A
+ * single writer could not make 20 changes a second once a change takes 50 ms.
+ */
 final class ChangingDirectory implements ListingTarget {
   private final String path;
   private final int fileCount;
   private final JobFiles files = new JobFiles(ThreadLocalRandom.current().nextLong());
-  private final List<Long> requestedDigests = new ArrayList<>();
-  private final AtomicInteger acknowledgedVersion = new AtomicInteger();
-  private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
+  private final DigestHistory history;
+  private final List<CompletableFuture<Void>> lastChanges =
+      new ArrayList<>(Collections.nCopies(2, CompletableFuture.completedFuture(null)));
+  private int changeCount;
 
   ChangingDirectory(String path, int fileCount) {
     this.path = path;
-    this.fileCount = fileCount;
-    requestedDigests.add(files.hashFiles(fileCount));
+    // Each writer owns the files with its parity, so the count must be even.
+    this.fileCount = fileCount + fileCount % 2;
+    history = new DigestHistory(files.hashFiles(this.fileCount));
   }
 
   void createFiles(ScenarioContext context, ClientPool writers) throws ListGuardException {
@@ -31,20 +37,23 @@ final class ChangingDirectory implements ListingTarget {
   }
 
   synchronized CompletableFuture<Void> applyNextChange(ClientPool writers) {
-    lastChange = lastChange.thenCompose(unused -> sendChange(writers));
-    return lastChange;
-  }
-
-  private synchronized CompletableFuture<Void> sendChange(ClientPool writers) {
-    int version = requestedDigests.size() - 1;
-    boolean creates = version % 2 == 0;
-    int fileIndex = version / 2 + (creates ? fileCount : 0);
-    requestedDigests.add(
-        requestedDigests.get(version) + (creates ? 1 : -1) * files.hashFile(fileIndex));
-    return (creates
-            ? files.createFile(writers, path, fileIndex)
-            : files.deleteFile(writers, path, fileIndex))
-        .thenRun(acknowledgedVersion::incrementAndGet);
+    boolean creates = changeCount % 2 == 0;
+    int fileIndex = changeCount++ / 2 + (creates ? fileCount : 0);
+    int writerIndex = fileIndex % 2;
+    CompletableFuture<Void> change =
+        lastChanges
+            .get(writerIndex)
+            .thenCompose(
+                unused -> {
+                  history.recordRequest(
+                      writerIndex, (creates ? 1 : -1) * files.hashFile(fileIndex));
+                  return (creates
+                          ? files.createFile(writers, path, fileIndex)
+                          : files.deleteFile(writers, path, fileIndex))
+                      .thenRun(() -> history.recordReply(writerIndex));
+                });
+    lastChanges.set(writerIndex, change);
+    return change;
   }
 
   @Override
@@ -53,12 +62,7 @@ final class ChangingDirectory implements ListingTarget {
   }
 
   @Override
-  public int getAcknowledgedVersion() {
-    return acknowledgedVersion.get();
-  }
-
-  @Override
-  public synchronized boolean isExpectedDigest(int minVersion, long digest) {
-    return requestedDigests.subList(minVersion, requestedDigests.size()).contains(digest);
+  public LongPredicate startListing() {
+    return history.startListing();
   }
 }

@@ -3,6 +3,7 @@ package io.listguard.verification.scale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /** One job's output directory, from its first file to its deletion. */
 final class Job implements ListingTarget {
@@ -54,13 +55,8 @@ final class Job implements ListingTarget {
   }
 
   @Override
-  public int getAcknowledgedVersion() {
-    return 0;
-  }
-
-  @Override
-  public boolean isExpectedDigest(int minVersion, long actual) {
-    return actual == digest.get();
+  public LongPredicate startListing() {
+    return actual -> actual == digest.get();
   }
 
   /** Returns false if the job is already being deleted. */

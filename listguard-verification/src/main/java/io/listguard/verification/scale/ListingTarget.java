@@ -1,21 +1,20 @@
 package io.listguard.verification.scale;
 
 import io.listguard.client.listing.Listing;
+import java.util.function.LongPredicate;
 
 /** A directory whose listings can be checked. */
 interface ListingTarget {
   String getPath();
 
-  /** Returns the version that a listing which starts now must at least show. */
-  int getAcknowledgedVersion();
-
-  boolean isExpectedDigest(int minVersion, long digest);
+  /** Returns the test for the digest of a listing that starts now. */
+  LongPredicate startListing();
 
   /** Ends a reader's use of the directory. */
   default void release() {}
 
-  default void checkListing(int minVersion, Listing listing) {
-    if (!isExpectedDigest(minVersion, ListingDigest.hashListing(listing))) {
+  default void checkListing(LongPredicate isExpectedDigest, Listing listing) {
+    if (!isExpectedDigest.test(ListingDigest.hashListing(listing))) {
       throw ViolationException.forWrongAnswer(
           "The listing of "
               + getPath()

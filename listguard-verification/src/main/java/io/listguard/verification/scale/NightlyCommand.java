@@ -66,6 +66,11 @@ public class NightlyCommand extends ScenarioCommand {
   @Option(names = "--duration", description = "Measured time at each rate.")
   private @Nullable Duration duration;
 
+  @Option(
+      names = "--no-preload-wait",
+      description = "Start the warm-up while the reconciler still copies the preloaded files.")
+  private boolean noPreloadWait;
+
   @Option(names = "--no-client-cache", description = "Turn the readers' listing caches off.")
   private boolean noClientCache;
 
@@ -152,7 +157,7 @@ public class NightlyCommand extends ScenarioCommand {
     }
 
     workload.preload(getShare(fileCount, defaults.fileCount));
-    if (defaults != NightlyProfile.SMALL) {
+    if (defaults != NightlyProfile.SMALL && !noPreloadWait) {
       // So that the files which the measurement deletes are at their natural keys.
       context.waitForEmptyBacklog(root);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 
 /** The calls of the nightly commit-and-list cycle. Each checks its answer. */
 final class NightlyWorkload {
@@ -139,7 +140,7 @@ final class NightlyWorkload {
 
   private CompletableFuture<Void> listOnce(
       ListGuardClient client, ListingTarget target, String latencyName, long scheduledNanos) {
-    int minVersion = target.getAcknowledgedVersion();
+    LongPredicate isExpectedDigest = target.startListing();
     return client
         .listAsync(target.getPath())
         .thenCompose(
@@ -149,7 +150,7 @@ final class NightlyWorkload {
                     : CompletableFuture.supplyAsync(() -> listing, context.getScheduler()))
         .thenAccept(
             listing -> {
-              target.checkListing(minVersion, listing);
+              target.checkListing(isExpectedDigest, listing);
               latencies.recordSince(latencyName, scheduledNanos);
               listedEntryCount.add(listing.getEntryCount());
               firstListingByteCount.add(
