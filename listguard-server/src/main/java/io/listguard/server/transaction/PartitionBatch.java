@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBatch {
   private static final ByteString HORIZON_KEY = Table.HORIZON.newKey().build();
 
-  private static final int HOT_UPDATE_COUNT = 256;
   private static final int MIN_RANGE_CHECK_SLOT_COUNT = 64;
 
   private static final class SlotState {
@@ -52,7 +51,7 @@ final class PartitionBatch {
   private final long horizon;
   private final long timestamp;
   private final Map<Long, ShardHeader.Builder> headers = new HashMap<>();
-  private final Map<Long, Integer> updateCounts = new LinkedHashMap<>();
+  private final Set<Long> updatedDirectoryIds = new LinkedHashSet<>();
 
   /** {@code timestamp} is the timestamp of the batch's direct writes. */
   PartitionBatch(RowReader appliedRows, LockTable locks, long horizon, long timestamp) {
@@ -238,7 +237,7 @@ final class PartitionBatch {
     }
     if (changed) {
       header.setLastChangeTimestamp(Math.max(header.getLastChangeTimestamp(), writeTimestamp));
-      updateCounts.merge(directoryId, 1, Integer::sum);
+      updatedDirectoryIds.add(directoryId);
     }
   }
 
@@ -298,22 +297,16 @@ final class PartitionBatch {
         directoryId, id -> ShardRows.readHeader(appliedRows, id).toBuilder());
   }
 
-  /** Returns the unsplit directories that are large, or that took many updates in this batch. */
+  /** Returns the updated directories that are large and unsplit. */
   List<Long> findSplitCandidates(int splitThreshold) {
-    List<Long> candidates = new ArrayList<>();
-    updateCounts.forEach(
-        (directoryId, updateCount) -> {
-          ShardHeader.Builder header = getHeader(directoryId);
-          if (header.getSplitTimestamp() == 0
-              && (header.getSlotCount() > splitThreshold || updateCount > HOT_UPDATE_COUNT)) {
-            candidates.add(directoryId);
-          }
-        });
-    return candidates;
+    return updatedDirectoryIds.stream()
+        .filter(id -> getHeader(id).getSplitTimestamp() == 0)
+        .filter(id -> getHeader(id).getSlotCount() > splitThreshold)
+        .toList();
   }
 
   RowBatch finish() {
-    for (long directoryId : updateCounts.keySet()) {
+    for (long directoryId : updatedDirectoryIds) {
       rows.put(ShardRows.getHeaderKey(directoryId), getHeader(directoryId).build().toByteString());
     }
     return rows.getWrites();

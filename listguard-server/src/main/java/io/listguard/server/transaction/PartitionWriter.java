@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ final class PartitionWriter {
     volatile long timestamp;
   }
 
+  private record ChunkId(TransactionId transactionId, int index) {}
+
   private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
@@ -64,6 +67,8 @@ final class PartitionWriter {
   private final HeaderCache rows;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
+  private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
+      new ConcurrentHashMap<>();
   private boolean running;
   private boolean scheduled;
 
@@ -160,12 +165,29 @@ final class PartitionWriter {
     return Futures.mapAll(
             chunks.entrySet(),
             chunk ->
-                submit(
-                    PartitionCommand.Kind.RELEASE,
-                    chunk.getValue(),
-                    background,
-                    batch -> batch.resolve(id, chunk.getKey(), outcome)))
+                joinRelease(new ChunkId(id, chunk.getKey()), chunk.getValue(), outcome, background))
         .thenRun(() -> {});
+  }
+
+  /**
+   * Queues one release per chunk. One for each blocked reader would delay the releases behind them,
+   * whose locks would then block more readers (journal/110-release-storm.md).
+   */
+  private synchronized CompletableFuture<PeerResponse> joinRelease(
+      ChunkId chunkId, Update update, Outcome outcome, boolean background) {
+    CompletableFuture<PeerResponse> release = pendingReleases.get(chunkId);
+    if (release == null) {
+      release =
+          submit(
+              PartitionCommand.Kind.RELEASE,
+              update,
+              background,
+              batch -> batch.resolve(chunkId.transactionId, chunkId.index, outcome));
+      pendingReleases.put(chunkId, release);
+      Periodic.ignoreResult(
+          release.handle((response, failure) -> pendingReleases.remove(chunkId) != null));
+    }
+    return release;
   }
 
   CompletableFuture<PeerResponse> advanceHorizon(long newHorizon) {
