@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
@@ -11,11 +12,13 @@ import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.SlotKey;
-import java.util.Collections;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,8 +29,8 @@ final class BacklogCount {
   /** Rows are not read at one timestamp, so work that moves between tables can escape one count. */
   private static final int CONFIRMING_COUNTS = 2;
 
-  /** Each table of each partition is counted up to the page that reaches this. */
-  private static final int MAX_COUNTED_ROWS = 4096;
+  /** Once work is known to be pending, a partition's table is read only for this many items. */
+  private static final int MAX_EXAMINED_ITEMS = 4096;
 
   private static final int MAX_CONCURRENT_LOOKUPS = 64;
 
@@ -85,39 +88,65 @@ final class BacklogCount {
   }
 
   private CompletableFuture<Void> countRows(WorkQueue queue, int partition) {
-    var matchCount = new AtomicInteger();
-    Function<StoredRow, CompletableFuture<Void>> countRow =
-        row -> countItems(queue, row).thenAccept(matchCount::addAndGet);
-    return context
-        .rows()
-        .scanRows(
-            List.of(partition),
-            queue.getTable().newKey(),
-            page ->
-                Futures.runAll(page, countRow)
-                    .thenApply(unused -> matchCount.get() < MAX_COUNTED_ROWS))
-        .thenRun(
-            () -> {
-              if (matchCount.get() >= MAX_COUNTED_ROWS) {
-                backlog.markTruncated();
-              }
-            });
+    KeyBuilder table = queue.getTable().newKey();
+    var itemCount = new AtomicInteger();
+    Queue<ByteString> startKeys = new ArrayDeque<>(List.of(table.build()));
+    Function<List<StoredRow>, CompletableFuture<Boolean>> countPage =
+        page ->
+            Futures.runAll(page, row -> countItems(queue, row, itemCount))
+                .thenApply(
+                    unused -> {
+                      if (itemCount.get() >= MAX_EXAMINED_ITEMS
+                          && backlog.build().getPendingCount() > 0) {
+                        backlog.markTruncated();
+                        return false;
+                      }
+                      if (!page.isEmpty()) {
+                        findUnrelatedRangeEnd(queue, page.get(page.size() - 1))
+                            .ifPresent(startKeys::add);
+                      }
+                      return startKeys.isEmpty();
+                    });
+    return Futures.repeatWhile(
+        () ->
+            context
+                .rows()
+                .scanRows(List.of(partition), startKeys.remove(), table.buildPrefixEnd(), countPage)
+                .thenApply(unused -> !startKeys.isEmpty()));
   }
 
-  /** Adds the items of {@code row} that affect the path, and returns their number. */
-  private CompletableFuture<Integer> countItems(WorkQueue queue, StoredRow row) {
-    return Futures.mapAll(
-            parseItems(queue, row),
-            item ->
-                item.affectsPath()
-                    .thenApply(
-                        affects -> {
-                          if (affects) {
-                            addItem(queue, row, item.problem());
-                          }
-                          return affects;
-                        }))
-        .thenApply(results -> Collections.frequency(results, true));
+  /** Returns the end of the largest subtree that holds {@code row} and cannot affect the path. */
+  private Optional<ByteString> findUnrelatedRangeEnd(WorkQueue queue, StoredRow row) {
+    if (queue != WorkQueue.CLAIMS && queue != WorkQueue.RELEASED_OBJECTS) {
+      return Optional.empty();
+    }
+    String key = Schema.getObjectKey(row);
+    if (queue == WorkQueue.CLAIMS && key.startsWith(NamespacePath.RESERVED_NAME)) {
+      return Optional.empty();
+    }
+    for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
+      String subtree = key.substring(0, end + 1);
+      if (!overlaps(subtree)) {
+        return Optional.of(Schema.replaceObjectKey(row, subtree).buildPrefixEnd());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private CompletableFuture<Void> countItems(
+      WorkQueue queue, StoredRow row, AtomicInteger itemCount) {
+    List<Item> items = parseItems(queue, row);
+    itemCount.addAndGet(items.size());
+    return Futures.runAll(
+        items,
+        item ->
+            item.affectsPath()
+                .thenAccept(
+                    affects -> {
+                      if (affects) {
+                        addItem(queue, row, item.problem());
+                      }
+                    }));
   }
 
   private void addItem(WorkQueue queue, StoredRow row, String problem) {

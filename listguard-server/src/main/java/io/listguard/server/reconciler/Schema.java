@@ -68,6 +68,14 @@ record Schema(int partitionCount) {
     return Rows.getText(key, Table.CLAIM.contains(key) ? 0 : 1);
   }
 
+  /** Returns the key of a claim or of a released object, with another object key. */
+  static KeyBuilder replaceObjectKey(StoredRow row, String objectKey) {
+    ByteString key = row.address().key();
+    return Table.CLAIM.contains(key)
+        ? Table.CLAIM.newKey().add(objectKey)
+        : Table.RELEASED_OBJECT.newKey().add(Rows.getNumber(key, 0)).add(objectKey);
+  }
+
   /**
    * A release is stored in the {@code partition} that makes it. The releases of a natural key's
    * siblings are driven together by the partition of their claims.

@@ -99,6 +99,13 @@ public final class ClusterInspector implements AutoCloseable {
     return client.sendAdmin(request, REQUEST_TIMEOUT).getClusterStatus();
   }
 
+  /** Returns the size of the whole backlog at the reconcilers' latest scans. */
+  public long countPendingItems() throws ListGuardException {
+    return getStatus().getNodesList().stream()
+        .mapToLong(node -> node.getReconciler().getBacklog().getPendingCount())
+        .sum();
+  }
+
   /** Scans the index. The result is empty if a node cannot finish that in time. */
   public OptionalLong countTombstones() throws ListGuardException {
     var request =

@@ -61,11 +61,7 @@ final class NightTimeline {
     row.put("listings_per_second", Math.round(listings.getTotalCount() / seconds));
     row.put("listing_p99_ms", listings.getValueAtPercentile(99) / 1000);
     List<NodeStatus> nodes = context.getInspector().getStatus().getNodesList();
-    row.put(
-        "backlog_count",
-        nodes.stream()
-            .mapToLong(node -> node.getReconciler().getBacklog().getPendingCount())
-            .sum());
+    row.put("backlog_count", context.getInspector().countPendingItems());
     row.put(
         "backlog_age_seconds",
         nodes.stream()

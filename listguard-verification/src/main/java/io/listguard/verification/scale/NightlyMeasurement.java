@@ -53,7 +53,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     totals.forEach(
         (name, total) ->
             figures.put(name, (total - totalsBefore.getOrDefault(name, 0.0)) / seconds));
-    figures.put("backlog_count", sumOverNodes(status -> status.getBacklog().getPendingCount()));
+    figures.put("backlog_count", context.getInspector().countPendingItems());
     figures.put(
         "backlog_age_seconds",
         getReconcilers().mapToLong(ReconcilerStatus::getBacklogAgeSeconds).max().orElse(0));

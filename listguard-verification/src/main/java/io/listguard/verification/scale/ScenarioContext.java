@@ -59,6 +59,7 @@ final class ScenarioContext implements Closeable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration HANG_TIMEOUT = ClientPool.CALL_TIMEOUT.multipliedBy(8);
   private static final int STORE_REQUEST_CONCURRENCY = 128;
+  private static final int SMALL_BACKLOG_COUNT = 100_000;
 
   /** A condition that is polled on the cluster. */
   interface Condition {
@@ -292,6 +293,15 @@ final class ScenarioContext implements Closeable {
   }
 
   void waitForEmptyBacklog(String path) throws IOException {
+    if (generator.count > 1) {
+      // The count for one path would scan the work of all other generators.
+      barrier.waitForAll();
+      waitUntil(
+          "the backlog is small",
+          maxLag.dividedBy(20),
+          () -> inspector.countPendingItems() < SMALL_BACKLOG_COUNT);
+    }
+
     // Each count scans the queues, so frequent polls would compete with the reconciler.
     waitUntil(
         path + " has converged",
