@@ -66,14 +66,16 @@ a few delete markers make a file of a few kB above MB of dead rows. RocksDB pick
 
 ## An import
 
-One run each of `bench large-index --entries 6000000`, at a varying load average near 45, so only the first two figures can be compared.
+Each column is one run of `bench large-index`. The first two ran in sequence, at a varying load average near 45, and suggested a slower restart.
+The last two ran at the same time, at about 90 and with 768 MiB heaps, and do not show it.
 
-| | before | `spz` |
-| --- | --- | --- |
-| index CPU per entry | 166 µs | 154 µs |
-| disk per entry | 69 B | 63 B |
-| serving after `kill -9`; rebuild | 3.1 s; 12.2 s | 5.8 s; 13.6 s |
-| cold lookup p50; cold listing of 100,000 | 5.3 ms; 216 ms | 7.5 ms; 295 ms |
+| | 6 million entries, before | `spz` | 3 million, before | `spzo` |
+| --- | --- | --- | --- | --- |
+| index CPU per entry, µs | 166 | 154 | 214 | 202 |
+| disk per entry, unexpired history included, B | 69 | 63 | 79 | 84 |
+| serving after `kill -9`; rebuild, s | 3.1; 12 | 5.8; 14 | 11.8; 25 | 12.1; 18 |
+| cold lookup, p50 and p99, ms | 5.3, 41 | 7.5, 46 | 12, 115 | 15, 83 |
+| cold listing of 1,000 and 100,000, ms | 26, 216 | 35, 295 | 57, 470 | 52, 525 |
 
-**Open.** The slower restart and cold reads need a quiet machine to confirm or dismiss. A flush writes 725 bytes per file, and compaction still 3.5 to 7 times that.
+**Open.** The median cold lookup and the large cold listing were slower in both pairs, which needs a quiet machine to confirm. A flush writes 725 bytes per file, and compaction still 3.5 to 7 times that.
 A column family for history and logged results could drop their files unread, but changes the disk format.
