@@ -7,7 +7,7 @@ A fault that does nothing passes every check. So the injected disk and clock fau
 | `full-disk` | Both targets logged "No space left on device". |
 | `clock-jump` | Log lines are dated a day earlier and a day later. |
 | `corrupt-file` | **None.** It had picked RocksDB's `OPTIONS` file, and the node started normally. It now picks a log, table or manifest, and the next target refused to start with a checksum mismatch. |
-| `slow-disk`, `torn-log` | Not confirmed; no log line was found for either. |
+| `slow-disk`, `torn-log` | Not confirmed; no log line was found for either. [Entry 093](093-promise-check.md) settles both. |
 
 Limits that remain:
 

@@ -6,7 +6,7 @@ restored file's staging object that way. Work now starts only while the last suc
 that to expire. Checking twice as often broke the request budget of `ReconcilerTest`, so a check is valid for one more request window instead.
 
 Refusing clients on the same condition would cost a create nothing. But a node cannot tell a takeover from a store outage, so every
-outage of a few minutes would stop all listings. We kept the listings, and docs/backup.md states the limit.
+outage of a few minutes would stop all listings. We kept the listings, until [entry 093](093-promise-check.md) reversed that.
 
 **A staging key committed twice at its own path.** Keeping the ownership row until the lease ends is not enough. After a split, or
 a rename and re-creation of the parent, the path is in another partition. Recording each key in its lease makes every create a
