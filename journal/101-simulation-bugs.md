@@ -114,3 +114,10 @@ commit landed first, so the claim conflicted and no task was left. No answer was
 
 A marker task that has to run again is now rewritten with a new token before the other tasks end. Making its deletion conditional on an unchanged
 directory was rejected, because that never commits in a busy one. The test in `RegressionTest` fails without the fix.
+
+## 13. A fault of the test: the bucket was compared before it was idle
+
+Seeds 57615 and 78591 were the only failures in 100,000 at 7a8d3ed, each with one unexpected staging object. The simulation delays a store request by up to 40 s, and
+waited only 35 s before it asked for convergence. In both, the upload of a killed client arrived less than one lag bound before the comparison, so no node could have listed it.
+
+The test now first waits for the delays that are still running. Its seeds, faults, calls and comparison are unchanged, so the sweep still has to delete that object.

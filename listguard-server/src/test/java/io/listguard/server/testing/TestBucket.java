@@ -43,6 +43,7 @@ public final class TestBucket {
   private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
   private boolean faulty;
   private double delayRate;
+  private long lastDelayEndNanos;
   private boolean boundViolated;
   private int maxPageSize = ObjectStore.MAX_KEYS_PER_REQUEST;
 
@@ -72,10 +73,7 @@ public final class TestBucket {
               faulty
                   && method.getName().matches("(copy|put|delete).*")
                   && world.getRandom().nextInt(8) == 0;
-          return world
-              .sleep(
-                  Duration.ofMillis(
-                      delayed ? world.getRandom().nextInt(MAX_REQUEST_DELAY_MILLIS) : 0))
+          return startDelay(delayed ? world.getRandom().nextInt(MAX_REQUEST_DELAY_MILLIS) : 0)
               .thenCompose(this::delayRandomly)
               .thenCompose(unused -> applyListingDelay(method, arguments))
               .thenCompose(unused -> invokeStore(store, method, arguments))
@@ -121,9 +119,18 @@ public final class TestBucket {
       return CompletableFuture.completedFuture(value);
     }
     int maxMillis = MAX_REQUEST_DELAY_MILLIS >> (4 * world.getRandom().nextInt(3));
-    return world
-        .sleep(Duration.ofMillis(world.getRandom().nextInt(maxMillis)))
-        .thenApply(unused -> value);
+    return startDelay(world.getRandom().nextInt(maxMillis)).thenApply(unused -> value);
+  }
+
+  private CompletableFuture<Void> startDelay(int millis) {
+    Duration delay = Duration.ofMillis(millis);
+    lastDelayEndNanos = Math.max(lastDelayEndNanos, world.nanoTime() + delay.toNanos());
+    return world.sleep(delay);
+  }
+
+  /** Waits until the requests that are being delayed have arrived, those of dead processes too. */
+  public void awaitDelayedRequests() {
+    world.runFor(Duration.ofNanos(Math.max(0, lastDelayEndNanos - world.nanoTime())));
   }
 
   public static CompletableFuture<?> invokeStore(

@@ -177,6 +177,7 @@ final class Simulation {
     inspector.awaitAdoptions(adoptions);
     producer.removeForeignObjects().ifPresent(violations::add);
     // An upload that its client gave up on may not be listed yet.
+    deployment.bucket.awaitDelayedRequests();
     world.runFor(parameters.longestRequest().plus(parameters.lag()));
     inspector.awaitConvergence();
     List<ObjectSummary> objects = producer.listCheckedObjects();
