@@ -2,8 +2,14 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.ReleasedObject;
+import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BacklogCountTest {
+  private static final Claim CLAIM = Claim.newBuilder().setDueTimestamp(Long.MAX_VALUE).build();
+
   private final ReconcilerFixture fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
 
   @Test
   void findsTheWorkOfAPathBehindUnrelatedWork() {
-    releaseObjects(IntStream.range(0, 9000).mapToObj(number -> "table/a/" + number).toList());
+    releaseObjects(createKeys("table/a/"));
     releaseObjects(List.of("table/a0/file", "table/b"));
 
     assertThat(fixture.getBacklog("/table/a0").getReleasedObjectCount()).isEqualTo(1);
@@ -26,14 +34,44 @@ class BacklogCountTest {
     assertThat(large.getPendingCount()).isBetween(4096L, 8999L);
   }
 
+  @Test
+  void findsTheClaimsOfAPathBehindUnrelatedClaims() {
+    claimKeys(createKeys("table/a/"), CLAIM);
+    claimKeys(List.of("table/a0"), CLAIM);
+
+    assertThat(fixture.getBacklog("/table/a0").getClaimCount()).isEqualTo(1);
+  }
+
+  @Test
+  void findsTheClaimOfAPathAmongStagingKeys() {
+    claimKeys(createKeys(StagingKeys.PREFIX), CLAIM);
+    var write = Claim.Write.newBuilder().setDirectoryId(DirectoryIds.ROOT).setName("file");
+    claimKeys(List.of(StagingKeys.PREFIX + "f"), CLAIM.toBuilder().setWrite(write).build());
+
+    assertThat(fixture.getBacklog("/file").getClaimCount()).isEqualTo(1);
+  }
+
+  /** Returns more keys than two pages of a scan hold. */
+  private static List<String> createKeys(String prefix) {
+    return IntStream.range(0, 9000).mapToObj(number -> prefix + number).toList();
+  }
+
   private void releaseObjects(List<String> objectKeys) {
-    var released = ReleasedObject.newBuilder().setDueTimestamp(Long.MAX_VALUE).build();
+    putRows(
+        Lists.transform(objectKeys, key -> Table.RELEASED_OBJECT.newKey().add(0).add(key)),
+        ReleasedObject.newBuilder().setDueTimestamp(Long.MAX_VALUE).build());
+  }
+
+  private void claimKeys(List<String> objectKeys, Claim claim) {
+    putRows(Lists.transform(objectKeys, key -> Table.CLAIM.newKey().add(key)), claim);
+  }
+
+  /** Uses partition 0 for every parent prefix, because hashing would separate the key ranges. */
+  private void putRows(List<KeyBuilder> keys, MessageLite value) {
     fixture.awaitCall(
         node -> {
-          var index = node.namespace().getIndex();
-          var schema = new Schema(index.getPartitionCount());
-          Transaction transaction = index.beginTransaction();
-          objectKeys.forEach(key -> schema.locateRelease(0, key).put(transaction, released));
+          Transaction transaction = node.namespace().getIndex().beginTransaction();
+          keys.forEach(key -> transaction.putRow(0, key.build(), value.toByteString()));
           return transaction.commit();
         });
   }
