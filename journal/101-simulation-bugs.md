@@ -118,6 +118,11 @@ directory was rejected, because that never commits in a busy one. The test in `R
 ## 13. A fault of the test: the bucket was compared before it was idle
 
 Seeds 57615 and 78591 were the only failures in 100,000 at 7a8d3ed, each with one unexpected staging object. The simulation delays a store request by up to 40 s, and
-waited only 35 s before it asked for convergence. In both, the upload of a killed client arrived less than one lag bound before the comparison, so no node could have listed it.
+with these seeds waited only 35 s before it asked for convergence. In both, the upload of a killed client arrived less than one lag bound (4 s) before the last LIST,
+by 2.5 s and by 12 ms, and the store did not show it yet.
 
 The test now first waits for the delays that are still running. Its seeds, faults, calls and comparison are unchanged, so the sweep still has to delete that object.
+It does so 5.8 and 8.1 s after the upload, and both seeds fail without the sweep.
+
+The wait is at most 10 s, and occurs in 15 of seeds 0 to 299. Other work can end during it, which can hide a premature report of convergence.
+Of seeds 0 to 199, a count that ignores names and claims fails 17 with the wait and 18 without. One that ignores staging objects fails the same 27.
