@@ -35,8 +35,32 @@ A rename is one request too, plus one resolve per new directory. There was no ro
 **Large batches.** A reader waits until the partition has applied every chunk of a committed batch. Applying only one directory's
 chunks would not help a caller that lists them all. At a load average near 100, with the reconciler copying the same files, 100,000 renames
 took 18 s and the listings after them 17 s. Renaming them back then timed out after 114 s as "outcome unknown", and the destination was empty.
-The cause was not established; conflicts with the reconciler are likely.
+The last section has the causes.
 
 **Others.** `listLocatedStatus` of 100,000 files took 68 to 133 ms, against 58 to 79 ms for `listStatus`. `du` and `getContentSummary` are one
 recursive listing. `put` and `get` of 2,000 small files took 30 and 9 s, and then 11 and 7 s with `--parallelism 64` on warmer nodes.
 The default stays 16, because each upload buffers its parts.
+
+## Why a large batch can time out
+
+We repeated the 100,000 renames between 100 pairs of directories, on a local cluster with 8 cores, and logged each attempt. Each figure is from one run.
+
+| lag bound | the reconciler, when the second batch starts | result |
+| --- | --- | --- |
+| 2 s | copies and switches the files | applied after 23.5 s |
+| 90 s | copies the files, 91 s after the first batch | applied after 9.1 s, at the first attempt |
+| 90 s | switches the entries to their copies, 229 s after the first batch | applied after 27.9 s, at attempt 13 |
+| 2 s | as in the first row, with all servers on one core | not applied within the client's timeout of 109 s |
+
+With a lag bound of 90 s, the first batch met no reconciler work and took 4.6 s.
+
+**Switches starve the batch.** A batch requires the version of every source slot, and a switch changes that version. One switch between an attempt's reads and its
+prepares aborts it, and the retry has no priority. We had suspected the copies, but they change no version. This is no livelock: the reconciler progresses, and the
+batch commits when the switches of its files end. It fails if they outlast its timeout.
+
+**On overloaded nodes, copies of the request abort each other.** On one core, three copies ran at once, two of them on one node. Each took about 40 s to plan, and all five
+commit attempts met a locked name. Presumably the client had resent the request after missed heartbeats; a node neither joins nor cancels an earlier copy.
+The lock holders were not logged. This resembles the timeout at load 100, which had no such log.
+
+Neither is fixed. In a trial, a partition refused background slot updates from the abort of a large transaction until its commit, for at most 30 s after each abort.
+The third row then took 5.8 s and 2 attempts, and the fourth still ended as "outcome unknown". The refusal also delays the reconciliation of unrelated directories.
