@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
 
 /** Writes, commits, offers to readers and deletes the jobs of one size, one file per call. */
 final class JobPipeline {
+  static final String RETIRED_AT_NATURAL_KEY_COUNT = "retired_file_at_natural_key_count";
+  static final String RETIRED_AT_OTHER_KEY_COUNT = "retired_file_at_other_key_count";
+
   private final ScenarioContext context;
   private final ClientPool writers;
   private final JobParents parents;
@@ -134,8 +137,7 @@ final class JobPipeline {
             response -> {
               boolean natural = path.equals("/" + response.getExplanation().getObjectKey());
               context.addCount(
-                  natural ? "retired_file_at_natural_key_count" : "retired_file_at_other_key_count",
-                  fileCount);
+                  natural ? RETIRED_AT_NATURAL_KEY_COUNT : RETIRED_AT_OTHER_KEY_COUNT, fileCount);
               return job;
             });
   }

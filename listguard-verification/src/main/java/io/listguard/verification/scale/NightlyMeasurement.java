@@ -28,6 +28,8 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     workload.latencies.takeInterval();
     Map<String, Double> totalsBefore = readTotals();
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
+    long retiredBefore = context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT);
+    long retiredEarlyBefore = context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT);
     long startNanos = System.nanoTime();
     Map<String, OpenLoop> loops = startLoops();
     context.waitUntil(
@@ -59,7 +61,11 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
         getReconcilers().mapToLong(ReconcilerStatus::getBacklogAgeSeconds).max().orElse(0));
     figures.put("max_resident_gib", context.readPeakResidentGib());
     figures.put("dropped_call_count", droppedCount);
-    figures.put("conditions_met", latenciesMet && droppedCount == 0 ? 1 : 0);
+    // A file that is deleted before its copy is cheaper, so at most a tenth may be.
+    boolean copiesMet =
+        9 * (context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT) - retiredEarlyBefore)
+            <= context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT) - retiredBefore;
+    figures.put("conditions_met", latenciesMet && copiesMet && droppedCount == 0 ? 1 : 0);
     return figures;
   }
 
