@@ -35,3 +35,13 @@ A following step at only 15,000/s was slower in all three variants, while the st
 
 **Unexplained.** One directory took 141,000–144,000 creates/s at 1c1a169 and 109,000–126,000 at 6e13f11, in three alternating runs.
 Only the later commit ran the other workloads first, so the comparison has to be repeated.
+
+## Three runs at 10,000/s
+
+A run at 71aa941 met the latency limits but dropped 587 calls. Each changing directory had one sequential writer, which cannot make 20 changes a second
+once one takes 50 ms. That is a closed loop in an open-loop benchmark, so it now has two. A separate review found the check of its listings as strict as before.
+
+**A mistake.** To save four minutes, the next three runs did not wait for the preload's copies. All reported `conditions_met 1`, but only 64 to 73% of the
+deleted files had reached their natural keys, against 100% with the wait. So they give no key number, and `conditions_met` now includes that share.
+
+**Perhaps a loss.** The simulator got memtables of 256 MiB, to write less. It used 4.0 to 4.3 cores afterwards and 3.8 before, but with more copies to make.

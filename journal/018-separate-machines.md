@@ -9,3 +9,27 @@ and the simulator needs about 0.5 kB for each of 40 million files. Three questio
 
 **Expected limit.** The sequencer gets one request per node and round, so it should stay idle. But a round's reads are divided over 4 event loops
 and all peers, so the messages between nodes carry fewer reads as nodes are added.
+
+## What the runs showed
+
+docs/performance.md has the figures, and entry 110 the three faults that had to be fixed first.
+
+**The network was the limit.** Its single-threaded tunnel process took 0.5 to 0.75 cores on each loaded machine, and sent packets levelled off at 20,000 to 25,000 a second.
+Index processes used about half of their cores or less at every rate. The sequencer's node was no busier than the others: its control thread took 0.16 cores with nine nodes.
+Five nodes could not hold 12,000 files/s, so the night ran on nine.
+
+**A timestamp round every 8 ms, not 2,** changed the p99 at 10,000 listings/s on five nodes from 310 ms to between 130 and 200, in one run before entry 110's fixes. Not adopted.
+
+**Batched peer requests** (`experiments/rpc/batched-peer-requests.patch`). A busy node sends all small requests for one peer through one connection, reads after
+at most 1 ms and writes after 8.
+
+| creates/s in one directory | 3 nodes | 9 nodes | ratios |
+| --- | --- | --- | --- |
+| default | 35,700, 32,400, 49,300 | 55,800, 53,700, 62,200 | 1.56, 1.66, 1.26 |
+| batched | 45,600, 24,800 | 87,300, 53,900 | 1.92, 2.18 |
+
+On three nodes it also halved the median listing at 20,000/s, from 80 to 40 ms, in one run each. The nine-node listing run was cut off.
+That supports the expected limit. It is **not adopted yet**: equal runs differed by a factor of 1.8 as the hosts' load changed, its added delay is
+unmeasured on a fast network, and it has not passed the fault tests.
+
+**A rolling restart** of the five nodes, during the preload of 40 million files, failed no call.
