@@ -33,3 +33,7 @@ That supports the expected limit. It is **not adopted yet**: equal runs differed
 unmeasured on a fast network, and it has not passed the fault tests.
 
 **A rolling restart** of the five nodes, during the preload of 40 million files, failed no call.
+
+**The night's p99 is unexplained.** By tenths it was 77, 100, 62, 70, 71, 135, 176, 197, 159 and 236 ms, so it stepped up at the kill. The leaders were balanced again at the end.
+Candidates are clients that kept two connections active, the five-node cluster's measurement, which began in the same minute and may have shared hosts, and the
+generators, whose live heap grew from 0.4 to 2.3 GB. A night with nothing else running would tell them apart.

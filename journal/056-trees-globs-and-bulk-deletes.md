@@ -64,3 +64,5 @@ The lock holders were not logged. This resembles the timeout at load 100, which 
 
 Neither is fixed. In a trial, a partition refused background slot updates from the abort of a large transaction until its commit, for at most 30 s after each abort.
 The third row then took 5.8 s and 2 attempts, and the fourth still ended as "outcome unknown". The refusal also delays the reconciliation of unrelated directories.
+
+The unadopted change for large batches is `experiments/ordering/large-batch-priority.patch`.

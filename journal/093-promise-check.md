@@ -65,3 +65,8 @@ waits 9 minutes instead of 7. No file can be read during such an outage anyway.
 
 **A repeated import under lag past the bound** can still add a deleted name. It needs an operator's command and a broken A2, and the pruned
 object cannot be told from a direct write. G2 states that assumption, so this is unchanged.
+
+## The long runs at 7a8d3ed
+
+On idle machines of 8 vCPUs, the hour on five nodes had 261 faults, 5,759,137 checked operations and no violation. `verify membership` had 143,892 operations, no failed call
+and no violation. That does not prove why it failed on the overloaded machine. The simulation's 100,000 seeds passed after the change to the test in entry 101, section 13.
