@@ -169,11 +169,11 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<Void> deleteObject(String key) {
-    return deleteObjects(List.of(key)).get(0);
+    return deleteObjects(List.of(key)).thenCompose(results -> results.get(0));
   }
 
   @Override
-  public List<CompletableFuture<Void>> deleteObjects(List<String> keys) {
+  public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(List<String> keys) {
     var deletion = new ObjectDeletion(client, scheduler);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (String key : keys) {
@@ -183,8 +183,7 @@ final class GatewayBucket implements S3Backend {
               ? deletion.addTarget(toPath(key), mode)
               : CompletableFuture.completedFuture(null));
     }
-    CompletableFuture<Void> end = deletion.deleteAll();
-    return results.stream().map(result -> end.thenCompose(unused -> result)).toList();
+    return deletion.deleteAll().thenApply(unused -> results);
   }
 
   @Override
@@ -194,21 +193,9 @@ final class GatewayBucket implements S3Backend {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED, "RenameObject does not support If-Match");
     }
-    NamespacePath source = toPath(sourceKey);
-    NamespacePath destination = toPath(key);
-    return client
-        .lookupAsync(source.toString())
-        .thenCompose(unused -> client.createDirectoriesAsync(destination.getParent().toString()))
-        .thenCompose(
-            unused ->
-                client.renameAsync(
-                    source.toString(), destination.toString(), !condition.expectAbsent()))
-        .thenCompose(
-            unused -> {
-              var deletion = new ObjectDeletion(client, scheduler);
-              deletion.addParent(source);
-              return deletion.deleteAll();
-            });
+    return new ObjectRename(
+            client, scheduler, toPath(sourceKey), toPath(key), !condition.expectAbsent())
+        .renameObject();
   }
 
   @Override

@@ -6,18 +6,22 @@ import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.S3Exception;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deletes of one request, and those of the parents that they leave empty, because S3 clients
  * expect a prefix to disappear with its last object.
  *
- * <p>Invariant: a directory is tried once, after all deletes under it have ended.
+ * <p>Invariant: a directory is tried once, after all deletes under it have ended. A request
+ * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted,
+ * because an earlier attempt of the request may have stopped between two levels.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;
@@ -31,6 +35,7 @@ final class ObjectDeletion {
   private final ConcurrencyLimiter limiter;
   private final NavigableMap<Integer, Map<Target, CompletableFuture<Void>>> resultsByDepth =
       new ConcurrentSkipListMap<>();
+  private volatile @Nullable S3Exception parentFailure;
 
   ObjectDeletion(ListGuardClient client, Executor executor) {
     this.client = client;
@@ -46,41 +51,66 @@ final class ObjectDeletion {
             .computeIfAbsent(new Target(path, mode), unused -> new CompletableFuture<>());
   }
 
-  /** The request has already taken effect, so the parent's failure does not fail it. */
+  /** Deletes the parent of {@code removedPath} if it is empty, and so on towards the root. */
   void addParent(NamespacePath removedPath) {
-    var unused = addTarget(removedPath.getParent(), DeleteMode.EMPTY_DIRECTORY);
-  }
-
-  /** Completes normally once every target has its result. */
-  CompletableFuture<Void> deleteAll() {
-    return Futures.repeatWhile(
-        () -> {
-          var deepest = resultsByDepth.pollLastEntry();
-          return deepest == null
-              ? CompletableFuture.completedFuture(false)
-              : Futures.runAll(deepest.getValue().entrySet(), this::startDelete)
-                  .handle((unused, failure) -> true);
+    NamespacePath parent = removedPath.getParent();
+    Futures.addCallback(
+        addTarget(parent, DeleteMode.EMPTY_DIRECTORY),
+        unused -> {},
+        failure -> {
+          if (!(failure instanceof S3Exception e
+              && e.getCode() == S3Exception.Code.ACCESS_DENIED)) {
+            parentFailure =
+                new S3Exception(
+                    S3Exception.Code.INTERNAL_ERROR,
+                    "Cannot remove the parent directory %s; repeat the request: %s"
+                        .formatted(parent, failure.getMessage()));
+          }
         });
   }
 
-  private CompletableFuture<Void> startDelete(Map.Entry<Target, CompletableFuture<Void>> entry) {
+  /**
+   * Completes once every target has its result. A parent's failure fails the whole request, because
+   * S3 clients retry an HTTP 500, but not the error of one key.
+   */
+  CompletableFuture<Void> deleteAll() {
+    return Futures.repeatWhile(
+            () -> {
+              var deepest = resultsByDepth.pollLastEntry();
+              return deepest == null
+                  ? CompletableFuture.completedFuture(false)
+                  : Futures.runAll(deepest.getValue().entrySet(), this::startDelete)
+                      .thenApply(unused -> true);
+            })
+        .thenRun(
+            () -> {
+              S3Exception failure = parentFailure;
+              if (failure != null) {
+                throw failure;
+              }
+            });
+  }
+
+  /** Completes normally, after the callbacks of the target's result have run. */
+  private CompletableFuture<Boolean> startDelete(Map.Entry<Target, CompletableFuture<Void>> entry) {
     Target target = entry.getKey();
     int weight = target.mode() == DeleteMode.FILE ? 1 : DIRECTORY_WEIGHT;
-    Futures.forward(
-        GatewayErrors.translate(() -> limiter.run(weight, () -> deleteTarget(target))),
-        entry.getValue());
-    return entry.getValue();
+    return GatewayErrors.translate(() -> limiter.run(weight, () -> deleteTarget(target)))
+        .handle(
+            (unused, failure) ->
+                failure == null
+                    ? entry.getValue().complete(null)
+                    : entry.getValue().completeExceptionally(failure));
   }
 
   private CompletableFuture<Void> deleteTarget(Target target) {
+    CompletableFuture<Boolean> deleted =
+        client.deleteAsync(target.path().toString(), target.mode()).thenApply(unused -> true);
     return GatewayErrors.ignore(
-            client
-                .deleteAsync(target.path().toString(), target.mode())
-                .thenApply(unused -> target.path()),
-            ErrorCode.NOT_FOUND,
+            GatewayErrors.ignore(deleted, ErrorCode.NOT_FOUND),
             ErrorCode.NOT_A_DIRECTORY,
             ErrorCode.IS_A_DIRECTORY,
             ErrorCode.DIRECTORY_NOT_EMPTY)
-        .thenAccept(deleted -> deleted.ifPresent(this::addParent));
+        .thenAccept(absent -> absent.ifPresent(unused -> addParent(target.path())));
   }
 }

@@ -162,11 +162,16 @@ final class BucketRequests {
       }
     }
     boolean quiet = Boolean.parseBoolean(document.findText("Quiet"));
-    return Futures.mapAll(
-            backend.deleteObjects(keys),
-            result ->
-                result.handle(
-                    (unused, failure) -> Optional.ofNullable(failure).map(S3Errors::convert)))
+    return backend
+        .deleteObjects(keys)
+        .thenCompose(
+            results ->
+                Futures.mapAll(
+                    results,
+                    result ->
+                        result.handle(
+                            (unused, failure) ->
+                                Optional.ofNullable(failure).map(S3Errors::convert))))
         .thenApply(
             errors -> {
               var xml = new XmlBuilder("DeleteResult");

@@ -65,9 +65,10 @@ public interface S3Backend {
   /** Succeeds for an absent key. */
   CompletableFuture<Void> deleteObject(String key);
 
-  /** Returns the result of each key, in order. */
-  default List<CompletableFuture<Void>> deleteObjects(List<String> keys) {
-    return keys.stream().map(key -> Futures.call(() -> deleteObject(key))).toList();
+  /** Returns the result of each key, in order, or a failure of the whole request. */
+  default CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(List<String> keys) {
+    return CompletableFuture.completedFuture(
+        keys.stream().map(key -> Futures.call(() -> deleteObject(key))).toList());
   }
 
   CompletableFuture<Void> renameObject(String sourceKey, String key, WriteCondition condition);

@@ -1,0 +1,83 @@
+package io.listguard.gateway;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcChannel;
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.RpcService;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import io.listguard.protocol.wire.Target;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** An index node that holds a set of paths without types, and answers at once. */
+final class FakeNamespace implements RpcChannel {
+  final Set<String> paths = new TreeSet<>();
+
+  /** Runs before each mutation, and refuses it by throwing a {@link RequestException}. */
+  Consumer<MutationRequest> interceptor = mutation -> {};
+
+  @Override
+  @SuppressWarnings("unchecked") // The client service has one reply type.
+  public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
+      RpcService service, RpcMessage<?> request, Parser<T> parser, Duration timeout) {
+    var response = Response.newBuilder().setIncarnation(1).setTimestamp(1);
+    try {
+      executeRequest((Request) request.message());
+    } catch (RequestException e) {
+      response.setFailure(e.getFailure());
+    }
+    return CompletableFuture.completedFuture(RpcMessage.of((T) response.build()));
+  }
+
+  private void executeRequest(Request request) {
+    if (!request.hasMutation()) {
+      checkExists(
+          request.hasLookup() ? request.getLookup().getPath() : request.getResolve().getPath(),
+          ErrorCode.NOT_FOUND);
+      return;
+    }
+    MutationRequest mutation = request.getMutation();
+    interceptor.accept(mutation);
+    if (mutation.hasDelete()) {
+      removePath(resolveTarget(mutation.getDelete().getTarget()));
+    } else if (mutation.hasRename()) {
+      String destination = resolveTarget(mutation.getRename().getDestination());
+      removePath(resolveTarget(mutation.getRename().getSource()));
+      paths.add(destination);
+    } else {
+      paths.add(resolveTarget(mutation.getCreateDirectory().getTarget()));
+    }
+  }
+
+  private String resolveTarget(Target target) {
+    checkExists(
+        NamespacePath.parse(target.getPath()).getParent().toString(), ErrorCode.DIRECTORY_MOVED);
+    return target.getPath();
+  }
+
+  private void removePath(String path) {
+    checkExists(path, ErrorCode.NOT_FOUND);
+    if (paths.stream().anyMatch(other -> other.startsWith(path + "/"))) {
+      throw new RequestException(ErrorCode.DIRECTORY_NOT_EMPTY, path);
+    }
+    paths.remove(path);
+  }
+
+  private void checkExists(String path, ErrorCode code) {
+    if (!path.equals("/") && !paths.contains(path)) {
+      throw new RequestException(code, path);
+    }
+  }
+
+  @Override
+  public void close() {}
+}
