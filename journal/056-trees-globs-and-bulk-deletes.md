@@ -62,7 +62,7 @@ batch commits when the switches of its files end. It fails if they outlast its t
 commit attempts met a locked name. Presumably the client had resent the request after missed heartbeats; a node neither joins nor cancels an earlier copy.
 The lock holders were not logged. This resembles the timeout at load 100, which had no such log.
 
-Neither is fixed. In a trial, a partition refused background slot updates from the abort of a large transaction until its commit, for at most 30 s after each abort.
+In a trial, a partition refused background slot updates from the abort of a large transaction until its commit, for at most 30 s after each abort.
 The third row then took 5.8 s and 2 attempts, and the fourth still ended as "outcome unknown". The refusal also delays the reconciliation of unrelated directories.
 
-The unadopted change for large batches is `experiments/ordering/large-batch-priority.patch`.
+That trial is `experiments/ordering/large-batch-priority.patch`. Both faults were later fixed by reservations (journal/150), and journal/151 measures the deletes during paging.

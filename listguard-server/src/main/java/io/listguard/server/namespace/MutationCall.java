@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Reservation;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one mutation request until it has a logged result.
@@ -30,12 +33,21 @@ import java.util.concurrent.CompletableFuture;
  * <p>The first attempt plans at the node's latest timestamp, which may be stale; its conditions are
  * checked when it commits. A failure has no conditions, so it is logged only if it was found at a
  * timestamp taken after the request arrived.
+ *
+ * <p>A large batch reserves its names before each attempt. Of its copies on several nodes, only the
+ * oldest plans, and the others poll until its result is logged or its reservation ends.
  */
 final class MutationCall {
   private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(4);
   private static final int MIN_ATTEMPT_COUNT = 4;
   private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_DELAY = Duration.ofMillis(100);
+
+  /** Half of what a client adds to its timeout, so that it gets a refusal in time. */
+  private static final Duration CONFLICT_TIMEOUT_PER_OPERAND = Duration.ofNanos(250_000);
+
+  /** Each poll of a waiting batch sends a hash of every name. */
+  private static final Duration MAX_DELAY_PER_OPERAND = Duration.ofNanos(5_000);
 
   private record Plan(Transaction transaction, Response result) {}
 
@@ -50,8 +62,11 @@ final class MutationCall {
   private final SlotKey firstSlot;
   private final ByteString resultKey;
   private final long startNanos;
+  private final boolean needsReservation;
   private int attemptCount;
+  private boolean planAttempted;
   private boolean commitAttempted;
+  private @Nullable Reservation reservation;
 
   MutationCall(
       Scheduler scheduler,
@@ -72,6 +87,7 @@ final class MutationCall {
     steps.forEach(step -> operands.addAll(step.getOperands()));
     firstSlot =
         new SlotKey(operands.get(0).handle().getDirectoryId(), operands.get(0).path().getName());
+    needsReservation = steps.size() > 1 && index.needsReservation(operands.size());
     resultKey =
         Table.REQUEST
             .newKey()
@@ -87,17 +103,27 @@ final class MutationCall {
     for (MutationInputs.Operand operand : operands) {
       newest = Math.max(newest, operand.handle().getResolvedTimestamp());
     }
-    return retryConflicts(
-            index
-                .catchUpTo(newest)
-                .thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true)))
-        .thenApply(
-            result -> {
-              if (result.hasFailure()) {
-                throw new RequestException(result.getFailure());
-              }
-              return result.getMutation();
-            });
+    CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
+    CompletableFuture<Response> logged =
+        needsReservation
+            ? retryConflicts(
+                    caughtUp
+                        .thenCompose(unused -> index.takeTimestamp())
+                        .thenCompose(this::attemptUnlessLogged))
+                .whenComplete((result, failure) -> releaseReservation())
+            : retryConflicts(
+                caughtUp.thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true)));
+    return logged.thenApply(
+        result -> {
+          if (result.hasFailure()) {
+            throw new RequestException(result.getFailure());
+          }
+          return result.getMutation();
+        });
+  }
+
+  private Duration getConflictTimeout() {
+    return CONFLICT_TIMEOUT.plus(CONFLICT_TIMEOUT_PER_OPERAND.multipliedBy(operands.size()));
   }
 
   private CompletableFuture<Response> retryConflicts(CompletableFuture<Response> attempt) {
@@ -106,7 +132,7 @@ final class MutationCall {
         ConflictException.class,
         conflict -> {
           if (++attemptCount >= MIN_ATTEMPT_COUNT
-              && scheduler.nanoTime() - startNanos > CONFLICT_TIMEOUT.toNanos()) {
+              && scheduler.nanoTime() - startNanos > getConflictTimeout().toNanos()) {
             throw new RequestException(
                 ErrorCode.OVERLOADED,
                 "Contention on "
@@ -118,7 +144,11 @@ final class MutationCall {
           CompletableFuture<Void> delay =
               attemptCount == 1
                   ? CompletableFuture.completedFuture(null)
-                  : Futures.backOff(scheduler, attemptCount - 2, INITIAL_DELAY, MAX_DELAY);
+                  : Futures.backOff(
+                      scheduler,
+                      attemptCount - 2,
+                      INITIAL_DELAY,
+                      MAX_DELAY.plus(MAX_DELAY_PER_OPERAND.multipliedBy(operands.size())));
           return retryConflicts(
               delay
                   .thenCompose(unused -> index.takeTimestamp())
@@ -127,20 +157,65 @@ final class MutationCall {
   }
 
   private CompletableFuture<Response> attemptUnlessLogged(long timestamp) {
-    // A commit conflicts with a logged result, so the read can wait until one has failed.
-    if (!commitAttempted) {
+    // A commit conflicts with a logged result, so a small mutation reads it only after a conflict.
+    if (!commitAttempted && !needsReservation) {
       return attempt(timestamp, /* optimistic= */ false);
     }
+    return readResultOrRun(timestamp, () -> reserveAndAttempt(timestamp));
+  }
+
+  private CompletableFuture<Response> readResultOrRun(
+      long timestamp, Supplier<CompletableFuture<Response>> action) {
     return index
         .getRow(getResultPartition(index.beginTransaction()), resultKey, timestamp)
         .thenCompose(
             logged ->
                 logged.isPresent()
                     ? CompletableFuture.completedFuture(Rows.parse(Response.parser(), logged.get()))
-                    : attempt(timestamp, /* optimistic= */ false));
+                    : action.get());
+  }
+
+  private CompletableFuture<Response> reserveAndAttempt(long timestamp) {
+    if (!needsReservation) {
+      return attempt(timestamp, /* optimistic= */ false);
+    }
+    return getOrCreateReservation(timestamp)
+        .thenCompose(Reservation::reserveSlots)
+        .thenCompose(unused -> index.takeTimestamp())
+        // The previous holder may have been a copy of this request.
+        .thenCompose(
+            later ->
+                readResultOrRun(later, () -> attempt(later, /* optimistic= */ !planAttempted)));
+  }
+
+  private CompletableFuture<Reservation> getOrCreateReservation(long timestamp) {
+    if (reservation != null) {
+      return CompletableFuture.completedFuture(reservation);
+    }
+    return Futures.recover(
+            MutationInputs.locateSlots(namespace.getPaths(), operands, timestamp),
+            RequestException.class,
+            failure -> {
+              throw failure.getCode() == ErrorCode.SNAPSHOT_EXPIRED
+                  ? new ConflictException("The paths were resolved at an expired timestamp")
+                  : failure;
+            })
+        .thenApply(
+            slots -> {
+              reservation =
+                  index.createReservation(slots, timestamp, getConflictTimeout().multipliedBy(2));
+              return reservation;
+            });
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.releaseSlots();
+    }
   }
 
   private CompletableFuture<Response> attempt(long timestamp, boolean optimistic) {
+    planAttempted = true;
     Transaction transaction = index.beginTransaction();
     CompletableFuture<Plan> plan =
         new MutationPlanner(scheduler, namespace, listener, transaction, timestamp)
@@ -192,6 +267,9 @@ final class MutationCall {
     transaction.requireLayout(firstSlot);
     transaction.requireRow(partition, resultKey, null);
     transaction.putRow(partition, resultKey, result.toByteString());
+    if (reservation != null) {
+      transaction.useReservation(reservation);
+    }
     return transaction.commit().thenApply(unused -> result);
   }
 

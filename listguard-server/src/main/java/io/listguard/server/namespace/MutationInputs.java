@@ -17,6 +17,7 @@ import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Slot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,40 @@ final class MutationInputs {
 
   /** With {@code optimistic}, names that are usually absent are left to the commit to check. */
   CompletableFuture<Void> load(List<Operand> operands, boolean optimistic) {
+    return visitParents(
+        paths,
+        operands,
+        timestamp,
+        (location, group) -> loadDirectory(checkHandles(location, group), group, optimistic));
+  }
+
+  /**
+   * Returns the slots of the operands whose parents exist. It ignores their handles, because the
+   * caller's rights were checked only against the paths.
+   */
+  static CompletableFuture<List<SlotKey>> locateSlots(
+      PathResolver paths, List<Operand> operands, long timestamp) {
+    List<SlotKey> slots = Collections.synchronizedList(new ArrayList<>(operands.size()));
+    return visitParents(
+            paths,
+            operands,
+            timestamp,
+            (location, group) -> {
+              if (location instanceof Location.Directory found) {
+                for (Operand operand : group) {
+                  slots.add(new SlotKey(found.directory().getId(), operand.path().getName()));
+                }
+              }
+              return CompletableFuture.completedFuture(null);
+            })
+        .thenApply(unused -> slots);
+  }
+
+  private static CompletableFuture<Void> visitParents(
+      PathResolver paths,
+      List<Operand> operands,
+      long timestamp,
+      BiFunction<Location, List<Operand>, CompletableFuture<Void>> visitor) {
     Map<NamespacePath, List<Operand>> byParent = new LinkedHashMap<>();
     for (Operand operand : operands) {
       byParent
@@ -88,12 +124,7 @@ final class MutationInputs {
                     group ->
                         paths
                             .locate(group.getKey(), timestamp)
-                            .thenCompose(
-                                location ->
-                                    loadDirectory(
-                                        checkHandles(location, group.getValue()),
-                                        group.getValue(),
-                                        optimistic)))
+                            .thenCompose(location -> visitor.apply(location, group.getValue())))
                 .thenApply(unused -> groups.hasNext()));
   }
 

@@ -10,12 +10,14 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Index;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Lookups and mutations. Futures fail with a {@link RequestException}. */
@@ -24,12 +26,16 @@ public final class NamespaceService {
   private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_DELAY = Duration.ofMillis(100);
 
+  private record BatchKey(RequestId requestId, String principal) {}
+
   private final Scheduler scheduler;
   private final Index index;
   private final NamespaceListener listener;
   private final PathResolver paths;
   private final StoreView storeView;
   private final Overlay overlay;
+  private final Map<BatchKey, CompletableFuture<MutationResponse>> runningBatches =
+      new ConcurrentHashMap<>();
 
   /** {@code store} should retry transient failures for a few seconds. */
   public NamespaceService(
@@ -137,10 +143,26 @@ public final class NamespaceService {
   public CompletableFuture<MutationResponse> mutate(MutationRequest request, String principal) {
     Supplier<CompletableFuture<MutationResponse>> call =
         () -> new MutationCall(scheduler, this, listener, request, principal).run();
-    // Planning a batch can take too long for a network thread.
     return request.hasBatch()
-        ? CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, scheduler)
+        ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
         : Futures.call(call);
+  }
+
+  /** A resent batch shares the result of its running copy, because planning it takes seconds. */
+  private CompletableFuture<MutationResponse> joinOrStartBatch(
+      BatchKey key, Supplier<CompletableFuture<MutationResponse>> call) {
+    var result = new CompletableFuture<MutationResponse>();
+    CompletableFuture<MutationResponse> running = runningBatches.putIfAbsent(key, result);
+    if (running != null) {
+      return running.copy();
+    }
+    // Planning a batch can take too long for a network thread.
+    Futures.forward(
+        CompletableFuture.completedFuture(call)
+            .thenComposeAsync(Supplier::get, scheduler)
+            .whenComplete((response, failure) -> runningBatches.remove(key, result)),
+        result);
+    return result.copy();
   }
 
   public Index getIndex() {

@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
  * with a {@link RequestException}. Futures may complete on network threads.
  */
 public final class Index {
+  private static final int MAX_UNRESERVED_SLOT_COUNT = 1024;
+
   private final TransactionConfig config;
   private final SequencerClient sequencer;
   private final TimestampSource timestamps;
@@ -169,6 +171,19 @@ public final class Index {
       int partition, ByteString key, long timestamp) {
     return readRows(partition, List.of(RowQuery.newBuilder().setStartKey(key).build()), timestamp)
         .thenApply(results -> results.get(0).stream().map(Row::value).findFirst());
+  }
+
+  /** Returns whether a transaction on {@code slotCount} slots is too slow to rely on retries. */
+  public boolean needsReservation(int slotCount) {
+    return slotCount > Math.min(MAX_UNRESERVED_SLOT_COUNT, config.splitThreshold());
+  }
+
+  /**
+   * Creates a reservation without sending it. A lower {@code timestamp} gives a higher priority.
+   * Its leases are renewed for at most {@code maxDuration}.
+   */
+  public Reservation createReservation(List<SlotKey> slots, long timestamp, Duration maxDuration) {
+    return new Reservation(partitions, layouts, slots, timestamp, maxDuration);
   }
 
   public Transaction beginTransaction() {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,15 @@ final class LockTable {
       }
     }
     return update;
+  }
+
+  /** Returns whether {@code filter} accepts the directory id and name of any locked slot. */
+  synchronized boolean hasLockedName(BiPredicate<Long, String> filter) {
+    return shards.entrySet().stream()
+        .anyMatch(
+            shard ->
+                shard.getValue().names.keySet().stream()
+                    .anyMatch(name -> filter.test(shard.getKey(), name)));
   }
 
   synchronized boolean isDeferrable(TransactionId id) {

@@ -10,6 +10,7 @@ import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.PartitionTerm;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.listguard.server.transaction.proto.Prepare;
+import io.listguard.server.transaction.proto.Reserve;
 import io.listguard.server.transaction.proto.RowQueries;
 import io.listguard.server.transaction.proto.RowQuery;
 import io.listguard.server.transaction.proto.RowResult;
@@ -41,6 +42,7 @@ final class PartitionLeader {
   private final TimestampSource timestamps;
   private final PartitionTerm term;
   private final LockTable locks = new LockTable();
+  private final ReservationTable reservations = new ReservationTable(locks);
   private final PartitionWriter writer;
   private volatile boolean registered;
 
@@ -58,7 +60,8 @@ final class PartitionLeader {
     this.sequencer = sequencer;
     this.timestamps = timestamps;
     this.writer =
-        new PartitionWriter(leadership, term, scheduler, timestamps, locks, splitter, pacer);
+        new PartitionWriter(
+            leadership, term, scheduler, timestamps, locks, reservations, splitter, pacer);
     KeyBuilder preparedKeys = Table.PREPARED.newKey();
     leadership
         .getRows()
@@ -92,6 +95,7 @@ final class PartitionLeader {
               });
     }
     writer.submitDeferredResolves(/* background= */ true);
+    reservations.removeAbandoned(scheduler.nanoTime(), sequencer::isNodeDown);
     long horizon = timestamps.getHorizon();
     if (horizon > writer.getHorizon()) {
       Periodic.ignoreResult(writer.advanceHorizon(horizon));
@@ -127,9 +131,26 @@ final class PartitionLeader {
             false,
             () -> PeerResponse.newBuilder().setTimestamp(oldest).build());
       }
+      case RESERVE -> reserveNames(request.getReserve());
+      case RELEASE_RESERVATION -> {
+        reservations.removeReservation(request.getReleaseReservation());
+        yield CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+      }
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "PartitionRequest has no body");
     };
+  }
+
+  private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
+    if (!reserve.getRenewal()) {
+      writer.submitDeferredResolves(/* background= */ false);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          reservations.reserveNames(reserve, scheduler.nanoTime());
+          return PeerResponse.getDefaultInstance();
+        },
+        scheduler);
   }
 
   private CompletableFuture<PeerResponse> readShard(

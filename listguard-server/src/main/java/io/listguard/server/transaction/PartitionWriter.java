@@ -59,6 +59,7 @@ final class PartitionWriter {
   private final Scheduler scheduler;
   private final TimestampSource timestamps;
   private final LockTable locks;
+  private final ReservationTable reservations;
   private final DirectorySplitter splitter;
   private final AdmissionQueue queue = new AdmissionQueue();
 
@@ -86,6 +87,7 @@ final class PartitionWriter {
       Scheduler scheduler,
       TimestampSource timestamps,
       LockTable locks,
+      ReservationTable reservations,
       DirectorySplitter splitter,
       Pacer pacer) {
     this.pacer = pacer;
@@ -97,6 +99,7 @@ final class PartitionWriter {
     this.scheduler = scheduler;
     this.timestamps = timestamps;
     this.locks = locks;
+    this.reservations = reservations;
     this.splitter = splitter;
     this.horizon = PartitionBatch.readHorizon(leadership.getRows());
   }
@@ -119,7 +122,10 @@ final class PartitionWriter {
         PartitionCommand.Kind.WRITE,
         write.getUpdate(),
         background,
-        batch -> batch.write(write, timestamps.getMoves()));
+        batch -> {
+          reservations.checkUnreserved(write.getUpdate());
+          batch.write(write, timestamps.getMoves());
+        });
   }
 
   synchronized CompletableFuture<PeerResponse> prepare(Prepare prepare, boolean background) {
@@ -134,7 +140,10 @@ final class PartitionWriter {
         deferrable ? PartitionCommand.Kind.DEFERRABLE_PREPARE : PartitionCommand.Kind.PREPARE,
         prepare.getUpdate(),
         background,
-        batch -> batch.prepare(prepare, scheduler.nanoTime()));
+        batch -> {
+          reservations.checkUnreserved(prepare.getUpdate());
+          batch.prepare(prepare, scheduler.nanoTime());
+        });
   }
 
   /** On a quiet node, a deferrable prepare stays locked until {@link #submitDeferredResolves}. */

@@ -164,6 +164,13 @@ public final class Transaction {
     commit.addMovedDirectoryIds(directoryId);
   }
 
+  /** Exempts the slots that have been added so far from {@code reservation} and younger ones. */
+  public void useReservation(Reservation reservation) {
+    for (PartitionChanges changes : partitions.values()) {
+      changes.shards.values().forEach(shard -> shard.update.setReservationId(reservation.getId()));
+    }
+  }
+
   /**
    * Commits, once, and returns the timestamp. Fails with a {@link ConflictException} or a {@link
    * RequestException}. Nothing was applied unless the code is {@code OUTCOME_UNKNOWN}.

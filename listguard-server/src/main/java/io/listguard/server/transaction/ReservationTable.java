@@ -1,0 +1,125 @@
+package io.listguard.server.transaction;
+
+import com.google.common.hash.Hashing;
+import io.listguard.server.transaction.proto.Reserve;
+import io.listguard.server.transaction.proto.ShardUpdate;
+import io.listguard.server.transaction.proto.SlotUpdate;
+import io.listguard.server.transaction.proto.TransactionId;
+import io.listguard.server.transaction.proto.Update;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
+
+/**
+ * The {@link Reservation}s in one partition, in its leader's memory.
+ *
+ * <p>Invariant: a reservation or its update is refused only for an older reservation, so the oldest
+ * proceeds in every partition and there is no deadlock. A reservation only causes conflicts. Its
+ * loss, or a collision of name hashes, costs a retry and cannot change a result.
+ */
+final class ReservationTable {
+  static final Duration LEASE_DURATION = Duration.ofSeconds(10);
+
+  private static final class Lease {
+    final long[] nameHashes;
+    final int coordinatorId;
+    final long deadlineNanos;
+
+    Lease(Reserve reserve, long nowNanos) {
+      nameHashes = new long[reserve.getNameHashesCount()];
+      Arrays.setAll(nameHashes, reserve::getNameHashes);
+      coordinatorId = reserve.getCoordinatorNodeId();
+      deadlineNanos = nowNanos + LEASE_DURATION.toNanos();
+    }
+
+    boolean containsHash(long nameHash) {
+      return Arrays.binarySearch(nameHashes, nameHash) >= 0;
+    }
+  }
+
+  private final LockTable locks;
+  private final NavigableMap<TransactionId, Lease> leases =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingLong(TransactionId::getStartTimestamp)
+              .thenComparingLong(TransactionId::getRandom));
+
+  ReservationTable(LockTable locks) {
+    this.locks = locks;
+  }
+
+  static long hashName(long directoryId, String name) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putLong(directoryId)
+        .putUnencodedChars(name)
+        .hash()
+        .asLong();
+  }
+
+  /**
+   * Starts or renews a lease, or throws a {@link ConflictException} if an older one has one of its
+   * names. It also throws while one of them is locked, but then the lease starts, which stops new
+   * locks.
+   */
+  void reserveNames(Reserve reserve, long nowNanos) {
+    var lease = new Lease(reserve, nowNanos);
+    Collection<Lease> olderLeases = leases.headMap(reserve.getReservationId()).values();
+    if (!olderLeases.isEmpty()) {
+      for (long nameHash : lease.nameHashes) {
+        checkUnreserved(olderLeases, nameHash);
+      }
+    }
+    leases.put(reserve.getReservationId(), lease);
+    if (!reserve.getRenewal()
+        && locks.hasLockedName(
+            (directoryId, name) -> lease.containsHash(hashName(directoryId, name)))) {
+      throw new ConflictException("A name is locked");
+    }
+  }
+
+  /**
+   * Throws a {@link ConflictException} if {@code update} has a name that is reserved for another
+   * mutation. Splits and the first write of an empty slot in a merged directory are exempt: neither
+   * recurs, and the holder itself adopts names with such writes.
+   */
+  void checkUnreserved(Update update) {
+    if (leases.isEmpty()) {
+      return;
+    }
+    for (ShardUpdate shard : update.getShardsList()) {
+      Collection<Lease> olderLeases =
+          (shard.hasReservationId() ? leases.headMap(shard.getReservationId()) : leases).values();
+      if (olderLeases.isEmpty() || shard.getSplitInto() > 0) {
+        continue;
+      }
+      for (SlotUpdate slot : shard.getSlotsList()) {
+        if (!slot.hasEmptySince()) {
+          checkUnreserved(olderLeases, hashName(shard.getDirectoryId(), slot.getName()));
+        }
+      }
+    }
+  }
+
+  private static void checkUnreserved(Collection<Lease> olderLeases, long nameHash) {
+    for (Lease lease : olderLeases) {
+      if (lease.containsHash(nameHash)) {
+        throw new ConflictException("A name is reserved by a large batch");
+      }
+    }
+  }
+
+  void removeReservation(TransactionId reservationId) {
+    leases.remove(reservationId);
+  }
+
+  void removeAbandoned(long nowNanos, IntPredicate isNodeDown) {
+    leases
+        .values()
+        .removeIf(
+            lease -> nowNanos - lease.deadlineNanos > 0 || isNodeDown.test(lease.coordinatorId));
+  }
+}
