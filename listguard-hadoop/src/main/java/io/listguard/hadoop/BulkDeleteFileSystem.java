@@ -2,9 +2,11 @@ package io.listguard.hadoop;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.hadoop.fs.BulkDelete;
 import org.apache.hadoop.fs.BulkDeleteUtils;
 import org.apache.hadoop.fs.Path;
@@ -23,6 +26,12 @@ import org.apache.hadoop.fs.Path;
  */
 public final class BulkDeleteFileSystem extends ListGuardFileSystem {
   private static final int PAGE_SIZE = 250;
+
+  public BulkDeleteFileSystem() {}
+
+  BulkDeleteFileSystem(Function<ClientSettings, ListGuardClient> clientFactory) {
+    super(clientFactory);
+  }
 
   @Override
   public BulkDelete createBulkDelete(Path basePath) {
@@ -37,7 +46,8 @@ public final class BulkDeleteFileSystem extends ListGuardFileSystem {
     @Override
     public List<Map.Entry<Path, String>> bulkDelete(Collection<Path> paths) throws IOException {
       BulkDeleteUtils.validateBulkDeletePaths(paths, pageSize, basePath);
-      var pathsByDepth = new TreeMap<>(Multimaps.index(paths, Path::depth).asMap());
+      var pathsByDepth =
+          new TreeMap<>(Multimaps.index(ImmutableSet.copyOf(paths), Path::depth).asMap());
       List<Map.Entry<Path, String>> failures = new ArrayList<>();
       for (Collection<Path> level : pathsByDepth.descendingMap().values()) {
         failures.addAll(deleteConcurrently(level));
