@@ -7,10 +7,12 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.GlobExpander;
@@ -37,12 +39,19 @@ record GlobSearch(
           fileSystem.toClientPath(new Path(alternative.isEmpty() ? "." : alternative));
       List<Path> paths = List.of(fileSystem.makeQualified(new Path("/")));
       List<FileStatus> listed = null;
-      for (String component : Splitter.on('/').omitEmptyStrings().split(absolute)) {
+      Iterator<String> components = Splitter.on('/').omitEmptyStrings().split(absolute).iterator();
+      while (components.hasNext()) {
+        String component = components.next();
         var glob = new GlobFilter(component);
         if (glob.hasPattern()) {
           hasWildcard = true;
-          listed = listChildren(paths, component.equals("*") ? path -> true : glob);
-          paths = listed.stream().filter(FileStatus::isDirectory).map(FileStatus::getPath).toList();
+          boolean matchesFiles = !components.hasNext();
+          PathFilter names = component.equals("*") ? path -> true : glob;
+          listed =
+              listChildren(
+                  paths,
+                  child -> (matchesFiles || child.isDirectory()) && names.accept(child.getPath()));
+          paths = Lists.transform(listed, FileStatus::getPath);
         } else {
           listed = null;
           byte[] name = component.replaceAll("\\\\(.)", "$1").getBytes(UTF_8);
@@ -60,15 +69,15 @@ record GlobSearch(
         : matches.stream().sorted().toArray(FileStatus[]::new);
   }
 
-  private List<FileStatus> listChildren(List<Path> paths, PathFilter filter) throws IOException {
+  private List<FileStatus> listChildren(List<Path> paths, Predicate<FileStatus> filter)
+      throws IOException {
     List<FileStatus> children = new ArrayList<>();
     readExistingPaths(
         paths,
         fileSystem.getClient()::listAsync,
         (path, listing) -> {
           if (!listing.isFile()) {
-            Iterators.filter(
-                    statuses.iterateListing(path, listing), child -> filter.accept(child.getPath()))
+            Iterators.filter(statuses.iterateListing(path, listing), filter::test)
                 .forEachRemaining(children::add);
           }
         });
