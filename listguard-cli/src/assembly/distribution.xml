@@ -9,6 +9,10 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../listguard-launcher/src/main/resources/process.env</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>../listguard-hadoop/target/listguard-hadoop-${project.version}-shaded.jar</source>
       <outputDirectory>hadoop</outputDirectory>
       <destName>listguard-hadoop.jar</destName>

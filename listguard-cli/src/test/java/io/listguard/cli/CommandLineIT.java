@@ -288,6 +288,9 @@ listguard ls /
             cp "$cluster/index-2/index-2.properties" setup/index-2
             start_node 3
             timeout 120 listguard node add 3 $peer
+            for pid in $! $(cat "$cluster/index-0/pid"); do
+              grep -qzx "GLIBC_TUNABLES=${GLIBC_TUNABLES-glibc.malloc.hugetlb=1}" /proc/$pid/environ
+            done
             start_node 4
             timeout 120 listguard node replace 3 4 $peer
             ls -d setup/index-4/data/group-* > /dev/null

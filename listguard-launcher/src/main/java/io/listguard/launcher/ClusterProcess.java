@@ -2,6 +2,8 @@ package io.listguard.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.listguard.common.Settings;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -138,8 +141,7 @@ public final class ClusterProcess {
         .addAll(List.of(role.getMainClassName(), "--config", getSettingsFile().toString()));
     // As an argument, the class path would pass the 4 KiB that ProcessHandle.info() reads.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
-    // Huge pages for RocksDB too. A TLB miss is costly in a virtual machine.
-    builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    loadDefaultEnvironment().forEach(builder.environment()::putIfAbsent);
     builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
 
     builder.environment().putAll(extraEnvironment);
@@ -152,6 +154,14 @@ public final class ClusterProcess {
     child = started;
     started.getOutputStream().close();
     PrivateFiles.writeText(getPidFile(), started.pid() + "\n");
+  }
+
+  private static Map<String, String> loadDefaultEnvironment() throws IOException {
+    var variables = new Properties();
+    try (var file = Resources.getResource(ClusterProcess.class, "/process.env").openStream()) {
+      variables.load(file);
+    }
+    return Maps.fromProperties(variables);
   }
 
   void checkPortsFree(Settings settings) throws IOException {
