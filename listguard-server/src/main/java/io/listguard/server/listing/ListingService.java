@@ -133,7 +133,7 @@ public final class ListingService {
                 return readThroughCache(query, found.directory().getId(), timestamp);
               }
               return location instanceof Location.File || location instanceof Location.Absent
-                  ? readLocation(query, location, timestamp)
+                  ? readLocation(query, location, timestamp, /* firstPage= */ true)
                   : readSharedPage(query, timestamp);
             });
   }
@@ -177,23 +177,27 @@ public final class ListingService {
   }
 
   private CompletableFuture<Page> readSharedPage(PageQuery query, long minTimestamp) {
-    return firstPages.joinRead(query, minTimestamp, timestamp -> readPage(query, timestamp));
+    return firstPages.joinRead(
+        query, minTimestamp, timestamp -> readPage(query, timestamp, /* firstPage= */ true));
   }
 
   private CompletableFuture<Page> readNextPage(PageQuery query, long timestamp, long now) {
     checkRequest(timestamp <= now, "continuation_token has a timestamp that was not issued");
     // Readers that shared a first page hold equal tokens.
     return nextPages.joinRead(
-        new SnapshotQuery(query, timestamp), timestamp, unused -> readPage(query, timestamp));
+        new SnapshotQuery(query, timestamp),
+        timestamp,
+        unused -> readPage(query, timestamp, /* firstPage= */ false));
   }
 
-  private CompletableFuture<Page> readPage(PageQuery query, long timestamp) {
+  private CompletableFuture<Page> readPage(PageQuery query, long timestamp, boolean firstPage) {
     return paths
         .locate(query.path(), timestamp)
-        .thenCompose(location -> readLocation(query, location, timestamp));
+        .thenCompose(location -> readLocation(query, location, timestamp, firstPage));
   }
 
-  private CompletableFuture<Page> readLocation(PageQuery query, Location location, long timestamp) {
+  private CompletableFuture<Page> readLocation(
+      PageQuery query, Location location, long timestamp, boolean firstPage) {
     if (location instanceof Location.Directory found && !query.recursive()) {
       Optional<EncodedListing> cached =
           cache.findListing(found.directory().getId(), query.includeEtags(), timestamp);
@@ -203,7 +207,9 @@ public final class ListingService {
     }
     TreeWalk suspended = suspendedWalks.asMap().remove(new SnapshotQuery(query, timestamp));
     TreeWalk walk =
-        suspended == null ? new TreeWalk(scheduler, reader, query, timestamp) : suspended;
+        suspended == null
+            ? new TreeWalk(scheduler, reader, query, timestamp, firstPage)
+            : suspended;
     return (suspended == null ? walk.readPage(location) : walk.readNextPage())
         .thenApply(
             page -> {

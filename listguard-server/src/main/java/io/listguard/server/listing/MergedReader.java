@@ -1,6 +1,11 @@
 package io.listguard.server.listing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
@@ -13,13 +18,16 @@ import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.proto.NamedSlot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * backing prefix may by then hold the files of another directory.
  */
 final class MergedReader {
+  static final int NO_WINDOW = 0;
+
   /** How many listings of the maximum size may be in memory at once. */
   private static final int MAX_CONCURRENT_FULL_READS = 2;
 
@@ -63,12 +73,19 @@ final class MergedReader {
   /**
    * Reads a path whose {@code location} at {@code timestamp} is not an authoritative directory.
    * Fails with {@code SNAPSHOT_EXPIRED} if the state at {@code timestamp} cannot be reconstructed.
+   *
+   * @param windowSize about how many keys to read from the start of {@code range}, or {@link
+   *     #NO_WINDOW} for all that have its name prefix
    */
   CompletableFuture<PathContents> readPath(
-      NamespacePath path, Location location, String namePrefix, long timestamp) {
-    var read = new Read(path, namePrefix, timestamp);
+      NamespacePath path, Location location, KeyRange range, int windowSize, long timestamp) {
+    var read = new Read(path, range, windowSize, timestamp);
     return read.readLocation(location)
         .whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-read.storeKeyCount));
+  }
+
+  private CompletableFuture<ListPage> readWindowPage(ListRequest request) {
+    return namespace.getStoreView().listPage(request).thenApplyAsync(page -> page, scheduler);
   }
 
   /** Returns whether {@code write} inserted the object or prefix that the store has at its name. */
@@ -83,14 +100,19 @@ final class MergedReader {
   private final class Read {
     private final NamespacePath path;
     private final String namePrefix;
+    private final KeyRange range;
+    private final int windowSize;
     private final long timestamp;
     private final Map<String, Child> children = new LinkedHashMap<>();
     private boolean storeListed;
     private long storeKeyCount;
+    private Optional<String> endKey = Optional.empty();
 
-    Read(NamespacePath path, String namePrefix, long timestamp) {
+    Read(NamespacePath path, KeyRange range, int windowSize, long timestamp) {
       this.path = path;
-      this.namePrefix = namePrefix;
+      this.namePrefix = range.namePrefix;
+      this.range = windowSize == NO_WINDOW ? new KeyRange(namePrefix, "") : range;
+      this.windowSize = windowSize;
       this.timestamp = timestamp;
     }
 
@@ -127,22 +149,47 @@ final class MergedReader {
 
     /** Lets the index decide each name whose slot held something at the timestamp. */
     private CompletableFuture<Void> replaceIndexedNames(long directoryId) {
-      var range = new KeyRange(namePrefix, "");
-      return removeDeletedNames(directoryId)
+      int entryLimit = windowSize == NO_WINDOW ? Integer.MAX_VALUE : windowSize;
+      return removeIndexedNames(directoryId)
           .thenCombineAsync(
-              scanner.openScan(
-                  directoryId, range, /* includeEtags= */ true, timestamp, Integer.MAX_VALUE),
+              scanner.openScan(directoryId, range, /* includeEtags= */ true, timestamp, entryLimit),
               (unused, scan) -> scan,
               scheduler)
-          .thenCompose(scan -> scan.forEachChild(child -> children.put(child.getName(), child)));
+          .thenCompose(
+              scan ->
+                  windowSize == NO_WINDOW
+                      ? scan.forEachChild(this::putChild)
+                      : Futures.repeatWhile(() -> addFirstBatch(scan)));
     }
 
-    private CompletableFuture<Void> removeDeletedNames(long directoryId) {
+    private void putChild(Child child) {
+      children.put(child.getName(), child);
+    }
+
+    /**
+     * Ends the window with the first batch that has entries. Returns whether that is a later one.
+     */
+    private CompletableFuture<Boolean> addFirstBatch(IndexScanner.Scan scan) {
+      List<Child> batch = scan.getBatch();
+      batch.forEach(this::putChild);
+      if (scan.hasNextBatch()) {
+        if (batch.isEmpty()) {
+          return scan.readNextBatch(windowSize).thenApply(unused -> true);
+        }
+        String batchEnd = new String(batch.get(batch.size() - 1).entry().key(), UTF_8) + '\0';
+        endKey =
+            Optional.of(endKey.filter(end -> Rows.compareText(end, batchEnd) < 0).orElse(batchEnd));
+      }
+      return CompletableFuture.completedFuture(false);
+    }
+
+    /** A window looks up every name, because an entry of another type may sort outside it. */
+    private CompletableFuture<Void> removeIndexedNames(long directoryId) {
       DirectoryReader directories = index.getDirectories();
-      if (children.size() <= MAX_LOOKED_UP_NAMES) {
+      if (windowSize != NO_WINDOW || children.size() <= MAX_LOOKED_UP_NAMES) {
         return directories
             .getSlots(directoryId, children.keySet(), timestamp, timestamp)
-            .thenAccept(this::removeTombstones);
+            .thenAccept(this::removeOccupiedNames);
       }
       return directories.scan(
           directoryId,
@@ -150,14 +197,14 @@ final class MergedReader {
           TOMBSTONE_PAGE_SIZE,
           timestamp,
           page -> {
-            removeTombstones(page);
+            removeOccupiedNames(page);
             return true;
           });
     }
 
-    private void removeTombstones(DirectoryRead read) {
+    private void removeOccupiedNames(DirectoryRead read) {
       for (NamedSlot named : read.slots()) {
-        if (named.getSlot().hasTombstone()) {
+        if (named.getSlot().hasTombstone() || named.getSlot().hasEntry()) {
           children.remove(named.getName());
         }
       }
@@ -254,8 +301,12 @@ final class MergedReader {
         return CompletableFuture.completedFuture(null);
       }
       storeListed = true;
-      return storeScanner.visitPages(
-          prefix + namePrefix, page -> addStoreEntries(StoreView.getChildren(prefix, page)));
+      Consumer<ListPage> visitor = page -> addStoreEntries(StoreView.getChildren(prefix, page));
+      return windowSize == NO_WINDOW
+          ? storeScanner.visitPages(prefix + namePrefix, visitor)
+          : new StoreWindow(MergedReader.this::readWindowPage, prefix, range, visitor)
+              .visitPages(windowSize)
+              .thenAccept(end -> endKey = end);
     }
 
     private synchronized void addStoreEntries(Map<String, Entry> entries) {
@@ -288,8 +339,13 @@ final class MergedReader {
 
     private PathContents sortChildren(Location location) {
       List<Child> sorted = new ArrayList<>(children.values());
+      sorted.removeIf(child -> range.startsAbove(child.entry().key()));
+      endKey
+          .map(end -> end.getBytes(UTF_8))
+          .ifPresent(end -> sorted.removeIf(child -> child.compareKeyTo(end) >= 0));
       sorted.sort(Child.KEY_ORDER);
-      return new PathContents.Merged(location, sorted);
+      boolean whole = range.firstKey.equals(namePrefix) && endKey.isEmpty();
+      return new PathContents.Merged(location, sorted, whole, endKey.orElse(null));
     }
   }
 }

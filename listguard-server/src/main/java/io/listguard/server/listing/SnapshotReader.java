@@ -30,16 +30,20 @@ final class SnapshotReader {
             merged -> merged.children().size());
   }
 
-  /** {@code location} is that of {@code path} at {@code timestamp}. */
+  /**
+   * {@code location} is that of {@code path} at {@code timestamp}. {@code entryLimit} applies to an
+   * authoritative directory, and {@code windowSize} to a merged one.
+   */
   CompletableFuture<PathContents> openPath(
       NamespacePath path,
       Location location,
       KeyRange range,
       boolean includeEtags,
       long timestamp,
-      int entryLimit) {
+      int entryLimit,
+      int windowSize) {
     if (!(location instanceof Location.Directory found)) {
-      return openMerged(path, location, range, timestamp);
+      return openMerged(path, location, range, windowSize, timestamp);
     }
     long directoryId = found.directory().getId();
     return directories
@@ -47,18 +51,18 @@ final class SnapshotReader {
         .thenCompose(
             merged ->
                 merged
-                    ? openMerged(path, location, range, timestamp)
+                    ? openMerged(path, location, range, windowSize, timestamp)
                     : scanner
                         .openScan(directoryId, range, includeEtags, timestamp, entryLimit)
                         .thenApply(scan -> new PathContents.Authoritative(location, scan)));
   }
 
   private CompletableFuture<PathContents> openMerged(
-      NamespacePath path, Location location, KeyRange range, long timestamp) {
+      NamespacePath path, Location location, KeyRange range, int windowSize, long timestamp) {
     PathContents contents = retained.getIfPresent(new Key(path, range.namePrefix, timestamp));
     return contents != null
         ? CompletableFuture.completedFuture(contents)
-        : mergedReader.readPath(path, location, range.namePrefix, timestamp);
+        : mergedReader.readPath(path, location, range, windowSize, timestamp);
   }
 
   /** Lets the next page on this node open the directory without listing the store again. */

@@ -37,6 +37,12 @@ final class TreeWalk {
   private static final int MAX_SMALL_ENTRY_COUNT = 2048;
   private static final int MAX_READ_AHEAD_ENTRY_COUNT = 8192;
 
+  /** Two pages of the store. A larger merged directory is not read ahead. */
+  private static final int MAX_WINDOW_SIZE = 2000;
+
+  /** After this many, as in a long run of deleted keys, a whole concurrent read is faster. */
+  private static final int MAX_WINDOWS_PER_DIRECTORY = 8;
+
   private final Scheduler scheduler;
   private final SnapshotReader reader;
   private final PageQuery query;
@@ -47,21 +53,34 @@ final class TreeWalk {
   private long deadlineNanos;
   private boolean truncated;
 
+  /**
+   * Whether only this page's part of a merged directory is read. A caller that pages by key, as
+   * ListObjects v1 does, has a new timestamp for each page, and could not reuse the rest.
+   */
+  private boolean windowed;
+
   /** How many directories in a row were read completely by their first batch. */
   private int smallDirectoryCount;
 
-  TreeWalk(Scheduler scheduler, SnapshotReader reader, PageQuery query, long timestamp) {
+  TreeWalk(
+      Scheduler scheduler,
+      SnapshotReader reader,
+      PageQuery query,
+      long timestamp,
+      boolean firstPage) {
     this.scheduler = scheduler;
     this.reader = reader;
     this.query = query;
     this.timestamp = timestamp;
+    windowed =
+        firstPage && !query.startAfter().isEmpty() && query.maxEntryCount() < MAX_WINDOW_SIZE;
     writer = new BlockWriter(query.includeEtags());
   }
 
   /** {@code location} is that of the query's path at the timestamp. */
   CompletableFuture<Page> readPage(Location location) {
     return new Frame(query.path(), new byte[0], query.namePrefix(), query.startAfter())
-        .openLocation(location)
+        .openLocation(location, /* prefetch= */ false)
         .thenComposeAsync(this::traverseTree, scheduler);
   }
 
@@ -81,6 +100,7 @@ final class TreeWalk {
     previousPagesEntryCount += writer.getEntryCount();
     writer = new BlockWriter(query.includeEtags());
     truncated = false;
+    windowed = false;
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(unused -> fillPage(), scheduler);
   }
@@ -108,6 +128,10 @@ final class TreeWalk {
         if (frame.contents instanceof PathContents.Authoritative directory
             && directory.scan().hasNextBatch()) {
           return frame.readNextBatch(directory.scan()).thenApply(unused -> true);
+        }
+        if (frame.contents instanceof PathContents.Merged directory
+            && directory.nextKey() != null) {
+          return frame.readRemainder(directory.nextKey()).thenApplyAsync(unused -> true, scheduler);
         }
         stack.pop();
         continue;
@@ -191,10 +215,15 @@ final class TreeWalk {
     private final byte[] keyPrefix;
     private final String startAfter;
     private final byte[] startAfterKey;
-    private final KeyRange range;
     private final Deque<CompletableFuture<Frame>> subdirectories = new ArrayDeque<>();
+    private KeyRange range;
+    private int windowCount;
     private PathContents contents = new PathContents.Absent();
     private Location location = new Location.Absent(/* underFile= */ false);
+
+    /** The location at the timestamp. {@code location} may be that of a later adoption. */
+    private Location requestedLocation = location;
+
     private List<Child> batch = List.of();
     private int nextIndex;
     private int prefetchIndex;
@@ -214,14 +243,44 @@ final class TreeWalk {
               : new KeyRange(namePrefix, startAfter.substring(0, slashIndex + 1));
     }
 
-    CompletableFuture<Frame> openLocation(Location pathLocation) {
-      return reader
-          .openPath(path, pathLocation, range, query.includeEtags(), timestamp, getScanLimit())
+    CompletableFuture<Frame> openLocation(Location pathLocation, boolean prefetch) {
+      requestedLocation = pathLocation;
+      if (windowed && windowCount++ < MAX_WINDOWS_PER_DIRECTORY) {
+        return readContents(pathLocation, Math.min(getScanLimit(), MAX_WINDOW_SIZE))
+            .thenApply(this::acceptContents);
+      }
+      return (prefetch
+              ? readContents(pathLocation, MAX_WINDOW_SIZE).thenApply(this::discardPartialWindow)
+              : readContents(pathLocation, MergedReader.NO_WINDOW))
           .thenApply(this::acceptContents);
+    }
+
+    private CompletableFuture<PathContents> readContents(Location pathLocation, int windowSize) {
+      return reader.openPath(
+          path, pathLocation, range, query.includeEtags(), timestamp, getScanLimit(), windowSize);
+    }
+
+    /**
+     * Makes the traversal read the whole directory before it returns any entry. A caller that
+     * deletes each page could otherwise expire the snapshot of the rest.
+     */
+    private PathContents discardPartialWindow(PathContents opened) {
+      return opened instanceof PathContents.Merged merged && merged.nextKey() != null
+          ? new PathContents.Merged(
+              merged.location(), List.of(), /* whole= */ false, range.firstKey)
+          : opened;
+    }
+
+    CompletableFuture<Frame> readRemainder(String firstKey) {
+      range = new KeyRange(range.namePrefix, firstKey);
+      return openLocation(requestedLocation, /* prefetch= */ false);
     }
 
     private Frame acceptContents(PathContents opened) {
       contents = opened;
+      batch = List.of();
+      nextIndex = 0;
+      prefetchIndex = 0;
       if (opened instanceof PathContents.Authoritative directory) {
         location = directory.location();
         batch = directory.scan().getBatch();
@@ -302,22 +361,22 @@ final class TreeWalk {
       while (subdirectories.size() < targetCount && prefetchIndex < batch.size()) {
         Child child = batch.get(prefetchIndex++);
         if (child.directory() != null) {
-          subdirectories.add(openSubdirectory(child, child.directory()));
+          subdirectories.add(openSubdirectory(child, child.directory(), prefetchIndex > nextIndex));
         }
       }
     }
 
-    private CompletableFuture<Frame> openSubdirectory(Child child, Entry entry) {
+    private CompletableFuture<Frame> openSubdirectory(Child child, Entry entry, boolean prefetch) {
       String name = child.getName();
       String remainder =
           startAfter.startsWith(name + "/") ? startAfter.substring(name.length() + 1) : "";
       byte[] key = Bytes.concat(keyPrefix, child.entry().key());
       return new Frame(path.resolve(name), key, "", remainder)
-          .openLocation(locateSubdirectory(location, name, entry));
+          .openLocation(locateSubdirectory(location, name, entry), prefetch);
     }
 
     void retainContents() {
-      if (contents instanceof PathContents.Merged merged) {
+      if (contents instanceof PathContents.Merged merged && merged.whole()) {
         reader.retainForNextPage(path, range, timestamp, merged);
       }
     }

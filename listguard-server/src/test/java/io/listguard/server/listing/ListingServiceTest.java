@@ -257,6 +257,78 @@ class ListingServiceTest {
                 .toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagingByKeyReadsOnlyEachPagesPartOfTheStore(boolean recursive) {
+    List<String> names = IntStream.range(0, 800).mapToObj(ListingServiceTest::formatName).toList();
+    names.forEach(name -> fixture.bucket.put("old/" + name, 1L));
+    request.setPath("/old").setRecursive(recursive).setLimit(40);
+
+    assertThat(listByKey()).isEqualTo(names);
+    // The directory is 200 pages of the store, and 20 of the listing.
+    assertThat(fixture.storeRequestCount).isLessThan(4 * 200);
+  }
+
+  @Test
+  void keysOutsideAWindowDecideItsEntries() {
+    for (String name : List.of("a", "b", "c", "d", "e")) {
+      for (int i = 0; i < 9; i++) {
+        fixture.bucket.put("old/" + name + "-" + i, 1L);
+        fixture.bucket.put("old/" + name + i, 1L);
+      }
+    }
+    for (String key : List.of("a_$folder$", "b", "b_$folder$", "c", "c/file", "d", "e/file")) {
+      fixture.bucket.put("old/" + key, 1L);
+    }
+    fixture.deletePath("/old/d");
+    fixture.createDirectory("/old/d");
+    fixture.deletePath("/old/e");
+    fixture.createFile("/old/e", 1);
+    for (int i = 0; i < 70; i++) {
+      fixture.createFile("/old/b5-indexed-" + i, 1);
+      fixture.bucket.put("old/c5-deleted-" + i, 1L);
+      fixture.deletePath("/old/c5-deleted-" + i);
+    }
+    request.setPath("/old");
+    List<String> expected = listByKey();
+    assertThat(expected).hasSize(165).contains("a/", "b/", "c/", "d/", "e");
+
+    for (int limit : new int[] {1, 2, 7, 40}) {
+      request.setLimit(limit).clearStartAfter();
+      assertThat(listByKey()).as("limit %d", limit).isEqualTo(expected);
+    }
+  }
+
+  private List<String> listByKey() {
+    List<String> keys = new ArrayList<>();
+    RpcMessage<ListResponse> reply;
+    do {
+      reply = listOnNode(0);
+      decodeEntries(reply).forEach(entry -> keys.add(entry.toKey()));
+      request.setStartAfter(keys.get(keys.size() - 1));
+    } while (!reply.message().getContinuationToken().isEmpty());
+    return keys;
+  }
+
+  /** Together, the three large directories exceed a node's limit for store keys in memory. */
+  @Test
+  void largeMergedDirectoriesAreNotReadAhead() {
+    for (String name : List.of("a", "b", "c", "large-0", "large-1", "large-2")) {
+      IntStream.range(0, name.length() == 1 ? 1 : 2900)
+          .forEach(i -> fixture.bucket.put("old/" + name + "/" + formatName(i), 1L));
+    }
+    request.setPath("/old").setRecursive(true);
+    List<String> keys = new ArrayList<>();
+    do {
+      RpcMessage<ListResponse> reply = listOnNode(0);
+      decodeEntries(reply).stream()
+          .filter(entry -> !entry.isDirectory())
+          .forEach(entry -> keys.add("old/" + entry.toKey()));
+      request.setContinuationToken(reply.message().getContinuationToken());
+    } while (!request.getContinuationToken().isEmpty());
+    assertThat(keys).isEqualTo(List.copyOf(fixture.bucket.keySet()));
+  }
+
   @Test
   void readersWithEqualTokensShareStoreListing() {
     IntStream.range(0, 20).forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
