@@ -28,12 +28,23 @@ so the times are rough and only the counts compare well.
 | case | old | new |
 | --- | --- | --- |
 | four batches while the reconciler switches their files | 43, 44, 45 and 83 s; 6, 8, 7 and 11 commit attempts | 17, 21, 14 and 7 s; 1, 2, 1 and 1 |
-| all servers on one core | "outcome unknown" after 110 s | applied after 97 s, with 1 commit attempt |
+| the first batch of the other runs, on all cores | 36 and 41 s; 7 and 5 commit attempts | 21, 43 and 39 s; 1, 1 and 2 |
+| all five servers on one of the shared cores | "outcome unknown" after 110 s, in both runs; 9 copies, up to 4 on a node | applied after 97 s in one run; "outcome unknown" after 110 s in two |
 
-The batch with two attempts had two copies that started in the same second. The younger presumably reserved first. Its prepares were refused, and it then waited.
+**One shared core is still too slow.** No new run on it had more than one commit attempt, so the copies no longer abort each other. In one failed run, groups repeatedly
+lost their leaders, one for 23 s, and no copy reached its prepares. In the other, the only commit attempt began 66 s after its copy and had not ended at the timeout.
+A fourth new run ended before any batch, when its puts were refused for overload.
+
+Both batches with two attempts had copies that started within about a second. The younger presumably reserved first, and was then displaced by the older.
 We expected the first batch, whose files are under `_temporary`, to meet no switches. Creating the files takes longer than that copy delay, so it did.
 
 In `LargeBatchTest`, a switch or an overwrite of one name every 100 ms makes a batch fail with `OVERLOADED` without reservations. With them it commits at its first attempt.
+
+A small overwrite on the simulated cluster schedules the same number of tasks as before and allocates 0.2% more. It took 79, 83 and 86 µs of CPU before,
+and 94, 79 and 85 µs after, in alternate runs.
+
+4,000 simulation seeds passed; their split thresholds of 1 and 2 make small batches reserve too. So did two 2-minute runs of `verify faults`, one with
+`index.split-threshold=16`, but they checked only 27 batches. We repeated seven rule removals that reservations could have masked, and each still fails, within 218 seeds.
 
 ## Costs and limits
 
