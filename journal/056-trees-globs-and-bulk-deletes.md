@@ -14,7 +14,7 @@ and new builds, and one operation varied by a factor of 10. Only the counts and 
 | The refused delete of a non-empty split directory scanned 18 shards twice. The gateway sends one after each DeleteObject. | One shard is asked first. | 23 to 35 ms | 13 to 103 ms: no gain was measurable. Kept for the 2 scans instead of 36. |
 
 One old DeleteObjects run reported success and left its emptied top directory, presumably because a parent's delete timed out.
-That failure is still ignored. Clients in separate processes still contend for a missing parent.
+Entry 155 fixes that. Clients in separate processes still contend for a missing parent.
 
 ## Measured and left
 
@@ -22,10 +22,10 @@ That failure is still ignored. Clients in separate processes still contend for a
 The gateway used 0.4 to 0.6 CPU seconds, two thirds of its Java time to write XML. Our S3 client used 0.5 to 0.8, and boto3 3.4 for only
 20,000 long keys. We had suspected the index, but the earlier 6 s did not recur with a delimiter, on unchanged code.
 
-**Two kinds of paging are still quadratic**, by reading the code; neither was timed.
+**Two kinds of paging were quadratic**, by reading the code; neither was timed.
 
 - Each ListObjects v1 page reads a merged directory in full. Reading only a range of the store is unsound without more probes:
-  the marker `a_$folder$` makes `a` a directory, and can be many pages after `a/`.
+  the marker `a_$folder$` makes `a` a directory, and can be many pages after `a/`. Entry 155 times and fixes it.
 - Each scan undoes all of the directory's writes since the snapshot. A client that deletes each page therefore causes about
   n²/16,384 history reads, or 6 per file at 100,000 files. Avoiding them needs history that is indexed by name.
 
