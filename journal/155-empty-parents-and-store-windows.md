@@ -46,3 +46,4 @@ With windows, a V2 client that deletes each page would split the directory and s
 The read-ahead of a recursive listing uses the same window, and discards it if the directory is larger. `ls -R` of the 1,000,000 generated objects gave identical
 output with both builds, in 10 to 26 s before and 9 to 29 s after. At a load average of 40 to 60, 3 of 8 old runs and 5 of 9 new runs timed out
 before their first entry, always on a cluster that had not yet completed a run. The first directory has 100,000 keys.
+At a load average of 6 to 8, in alternating clusters, no run timed out: 19, 10, 10 and 6 s before, and 12, 7, 15 and 9 s after.
