@@ -70,7 +70,7 @@ final class ShardReader {
       scanCurrentSlots();
     }
     Map<String, Slot> changes = readChangedSlots(header);
-    if (query.hasScan() || query.hasGet() || !changes.isEmpty()) {
+    if (query.hasScan() || !changes.isEmpty() || !areSlotsWrittenByTimestamp()) {
       undoLaterWrites(changes);
     }
     changes.putAll(overwrittenFirstWrites);
@@ -84,6 +84,16 @@ final class ShardReader {
     changes.forEach(
         (name, slot) -> result.addChanges(NamedSlot.newBuilder().setName(name).setSlot(slot)));
     return result.setFileBlock(encodePackedFiles()).setResumeAfter(resumeAfter).build();
+  }
+
+  /** Such slots have no later write to undo. An empty slot has no version to show that. */
+  private boolean areSlotsWrittenByTimestamp() {
+    for (Slot slot : slots.values()) {
+      if (!ShardRows.isOccupied(slot) || slot.getVersion() > timestamp) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private ByteString encodePackedFiles() {
