@@ -32,7 +32,10 @@ record CallerSweep(BenchOptions options) {
     int maxCallerCount = Math.max(1, MAX_LISTED_ENTRIES / entryCount);
     measureRates(
         name + "_" + entryCount,
-        options.getIntegers("callers").stream().filter(count -> count <= maxCallerCount).toList(),
+        options.getIntegers("callers").stream()
+            .map(count -> Math.min(count, maxCallerCount))
+            .distinct()
+            .toList(),
         workload);
   }
 

@@ -96,6 +96,10 @@ final class JobParents {
     return job;
   }
 
+  boolean isInMergedParent(Job job) {
+    return !job.parent.startsWith(authoritativeRoot + "/");
+  }
+
   CompletableFuture<Void> checkMergedListing(ClientPool readers, int number) {
     String path = getMergedPath(number % MERGED_COUNT);
     Map<Job, Job.State> statesBefore = new HashMap<>();

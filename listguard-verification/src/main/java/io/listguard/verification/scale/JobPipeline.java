@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Writes, commits, offers to readers and deletes the jobs of one size, one file per call. */
@@ -86,6 +87,10 @@ final class JobPipeline {
         .thenCompose(
             unused -> {
               latencies.recordSince("commit_" + fileCount, startNanos);
+              // Only a commit into a merged parent waits for the store.
+              latencies.recordSince(
+                  parents.isInMergedParent(job) ? "merged_commit" : "authoritative_commit",
+                  startNanos);
               job.state = Job.State.COMMITTED;
               synchronized (this) {
                 catalog = ImmutableList.<Job>builder().addAll(catalog).add(job).build();
@@ -116,12 +121,20 @@ final class JobPipeline {
         job ->
             (recursive
                     ? CompletableFuture.<Void>completedFuture(null)
-                    : job.files.deleteFile(writers, job.getPath(), fileIndex))
+                    : timeDelete(() -> job.files.deleteFile(writers, job.getPath(), fileIndex)))
                 .thenCompose(
                     unused ->
                         job.acknowledgeDelete()
                             ? deleteDirectory(job, recursive)
                             : CompletableFuture.completedFuture(null)));
+  }
+
+  /**
+   * Unlike the latency of {@link #deleteNextFile}, this excludes the wait for the job's readers.
+   */
+  private CompletableFuture<Void> timeDelete(Supplier<CompletableFuture<Void>> delete) {
+    long startNanos = System.nanoTime();
+    return delete.get().thenRun(() -> latencies.recordSince("delete_call", startNanos));
   }
 
   /** Estimates from one file whether the job's files had reached their natural keys. */
@@ -144,11 +157,8 @@ final class JobPipeline {
 
   private CompletableFuture<Void> deleteDirectory(Job job, boolean recursive) {
     job.state = Job.State.DELETING;
-    return writers
-        .call(
-            client ->
-                client.deleteAsync(
-                    job.getPath(), recursive ? DeleteMode.RECURSIVE : DeleteMode.EMPTY_DIRECTORY))
+    DeleteMode mode = recursive ? DeleteMode.RECURSIVE : DeleteMode.EMPTY_DIRECTORY;
+    return timeDelete(() -> writers.call(client -> client.deleteAsync(job.getPath(), mode)))
         .thenCompose(
             unused -> {
               job.state = Job.State.DELETED;

@@ -114,6 +114,8 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
         listingCount += entry.getValue().getTotalCount();
         maxMicros = Math.max(maxMicros, entry.getValue().getMaxValue());
         met &= p99Millis <= (name.equals("first_listing_100000") ? 500 : 100);
+      } else {
+        figures.put(name + "_max_ms", entry.getValue().getMaxValue() / 1e3);
       }
     }
     figures.put("listing_max_ms", maxMicros / 1e3);
