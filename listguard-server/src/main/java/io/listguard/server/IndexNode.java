@@ -104,12 +104,14 @@ public final class IndexNode {
     peers =
         new PeerChannels(
             scheduler,
+            scheduler.clientLoops.listLoops(),
             // Pings detect a failed node, and a busy one can be silent on these connections.
             createTransport(
                 scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
             this::reportSequencerTerm,
-            this::isNodeDown);
+            this::isNodeDown,
+            this::getRoundTripNanos);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
     services =
         new IndexServices(
@@ -137,6 +139,10 @@ public final class IndexNode {
 
   private Optional<TermReport> reportSequencerTerm() {
     return replicas.reportTerm(0);
+  }
+
+  private long getRoundTripNanos(int nodeId) {
+    return replicas.getRoundTripNanos(nodeId);
   }
 
   private boolean isNodeDown(int nodeId) {

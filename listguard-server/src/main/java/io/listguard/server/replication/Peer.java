@@ -9,6 +9,7 @@ import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,11 @@ import org.slf4j.LoggerFactory;
 /** The connections to one node, and its failure detector for all groups. */
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+  /** Bounds the effect of one garbage collection on the smoothed round-trip time. */
+  private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int SMOOTHING_SAMPLE_COUNT = 8;
 
   private final int nodeId;
 
@@ -28,6 +34,7 @@ final class Peer {
   private final AdaptiveTimeout pingTimeout;
 
   private volatile boolean pingInFlight;
+  private final AtomicLong roundTripNanos = new AtomicLong();
   private volatile @Nullable NodeState state;
   private volatile String description = "not contacted yet";
 
@@ -50,6 +57,10 @@ final class Peer {
     return state;
   }
 
+  long getRoundTripNanos() {
+    return roundTripNanos.get();
+  }
+
   String getDescription() {
     return description;
   }
@@ -66,6 +77,9 @@ final class Peer {
             if (state != null) {
               long nowNanos = System.nanoTime();
               pingTimeout.recordDelay(nowNanos - startNanos, nowNanos);
+              long sampleNanos = Math.min(nowNanos - startNanos, MAX_SAMPLE_NANOS);
+              roundTripNanos.updateAndGet(
+                  mean -> mean + (sampleNanos - mean) / SMOOTHING_SAMPLE_COUNT);
             }
             recordPing(reply, "reachable");
           },

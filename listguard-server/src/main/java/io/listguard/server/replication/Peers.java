@@ -180,6 +180,11 @@ final class Peers implements AutoCloseable {
     return peer == null ? null : peer.getState();
   }
 
+  long getRoundTripNanos(int nodeId) {
+    Peer peer = peersById.get(nodeId);
+    return peer == null ? 0 : peer.getRoundTripNanos();
+  }
+
   /** Returns the replies to the last pings, by node id. */
   Map<Integer, NodeState> getReachableNodes() {
     Map<Integer, NodeState> states = new TreeMap<>();

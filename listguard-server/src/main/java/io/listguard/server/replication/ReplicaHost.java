@@ -289,6 +289,11 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return !context.peers().isReachable(nodeId) && getPeerAddresses().containsKey(nodeId);
   }
 
+  /** Returns the smoothed round-trip time of pings to {@code nodeId}, up to 10 ms. */
+  public long getRoundTripNanos(int nodeId) {
+    return context.peers().getRoundTripNanos(nodeId);
+  }
+
   public Endpoints getClientEndpoints() {
     return context.topology().getEndpoints();
   }

@@ -21,11 +21,14 @@ import io.listguard.server.transaction.proto.PeerRequest;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,25 +39,37 @@ public final class PeerChannels implements PeerTransport {
   private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
+  /** A longer round trip indicates queued packets (journal/018-separate-machines.md). */
+  private static final long CONGESTED_ROUND_TRIP_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final int READ_BATCHES_PER_ROUND_TRIP = 4;
+
   /**
    * A connection belongs to the calling event loop, or to the transport's if {@code loop} is null.
    */
   private record Route(int nodeId, @Nullable EventLoop loop) {}
 
   private final Map<Route, RpcChannel> channels = new ConcurrentHashMap<>();
+  private final Map<Integer, SendBatcher> batchers = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
+  private final List<Executor> sendLoops;
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
   private final IntPredicate failureDetector;
+  private final IntToLongFunction roundTripNanos;
 
   public PeerChannels(
       Scheduler scheduler,
+      List<Executor> sendLoops,
       NettyTransport transport,
       Supplier<Map<Integer, HostAndPort>> addresses,
       Supplier<Optional<TermReport>> sequencerTerm,
-      IntPredicate failureDetector) {
+      IntPredicate failureDetector,
+      IntToLongFunction roundTripNanos) {
     this.scheduler = scheduler;
+    this.sendLoops = sendLoops;
+    this.roundTripNanos = roundTripNanos;
     this.transport = transport;
     this.addresses = addresses;
     this.sequencerTerm = sequencerTerm;
@@ -82,9 +97,38 @@ public final class PeerChannels implements PeerTransport {
     return sequencerTerm.get();
   }
 
-  /** A small request from an event loop stays on it. Any other continues in the worker pool. */
+  /** On a congested network, small reads and writes share a few packets per round trip. */
   @Override
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {
+    long intervalNanos = getBatchIntervalNanos(nodeId, request);
+    if (intervalNanos == 0) {
+      return callNow(nodeId, request, timeout);
+    }
+    SendBatcher batcher =
+        batchers.computeIfAbsent(
+            nodeId, id -> new SendBatcher(scheduler, sendLoops.get(id % sendLoops.size())));
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(
+            unused -> callNow(nodeId, request, timeout),
+            send -> batcher.addSend(intervalNanos, send))
+        .whenCompleteAsync((value, failure) -> {}, scheduler.getCallerExecutor());
+  }
+
+  /** Returns 0 for a request that is not batched. */
+  private long getBatchIntervalNanos(int nodeId, PeerRequest request) {
+    long nanos = roundTripNanos.applyAsLong(nodeId);
+    if (nanos < CONGESTED_ROUND_TRIP_NANOS || !isSmall(request)) {
+      return 0;
+    }
+    if (request.getPartition().hasReadShard()) {
+      return nanos / READ_BATCHES_PER_ROUND_TRIP;
+    }
+    return request.getPartition().hasWrite() ? nanos : 0;
+  }
+
+  /** A small request from an event loop stays on it. Any other continues in the worker pool. */
+  private CompletableFuture<PeerResponse> callNow(
+      int nodeId, PeerRequest request, Duration timeout) {
     // Each of the connections to a silent node would otherwise wait for its own heartbeat timeout.
     if (isNodeDown(nodeId)) {
       return CompletableFuture.failedFuture(RpcException.neverSent("Node " + nodeId + " is down"));
