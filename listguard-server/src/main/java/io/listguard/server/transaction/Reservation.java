@@ -3,6 +3,8 @@ package io.listguard.server.transaction;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.server.transaction.proto.PeerResponse;
 import io.listguard.server.transaction.proto.Reserve;
@@ -67,7 +69,16 @@ public final class Reservation {
 
     private CompletableFuture<PeerResponse> sendRequest(PartitionRequest.Builder request) {
       // Like a read, the request is idempotent and changes no row.
-      return partitions.read(partition, id.getStartTimestamp(), request);
+      return Futures.recover(
+          partitions.read(partition, id.getStartTimestamp(), request),
+          RequestException.class,
+          failure -> {
+            if (failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
+              throw failure;
+            }
+            // The leader's build predates reservations. The batch is valid, and needs no lease.
+            return CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+          });
     }
   }
 

@@ -177,6 +177,19 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
   }
 
   @Test
+  void batchCommitsWithLeadersThatPredateReservations() {
+    cluster.setRequestFilter(
+        request ->
+            request.getPartition().hasReserve() || request.getPartition().hasReleaseReservation()
+                ? request.toBuilder()
+                    .setPartition(request.getPartition().toBuilder().clearBody())
+                    .build()
+                : request);
+    world.await(send(1, createBatch("/b").build()));
+    assertMovedInOneAttempt();
+  }
+
+  @Test
   void refusedBatchReleasesItsNames() {
     deletePath("/a/1");
     var batch = send(1, createBatch("/b").build());
@@ -287,7 +300,7 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
                 : method.invoke(scheduler, arguments));
   }
 
-  private static ObjectStore createEmptyStore() {
+  static ObjectStore createEmptyStore() {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) ->

@@ -9,6 +9,7 @@ import io.listguard.server.transaction.Periodic;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.TransactionConfig;
 import io.listguard.server.transaction.TransactionService;
+import io.listguard.server.transaction.proto.PeerRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,6 +46,7 @@ public final class SimulatedCluster<S> {
   private final NodeFactory<S> nodeFactory;
   private final Map<Integer, Node<S>> nodes = new TreeMap<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
+  private UnaryOperator<PeerRequest> requestFilter = UnaryOperator.identity();
   private double messageLossRate;
   private double messageDelayRate;
   private long shardScanCount;
@@ -97,6 +100,11 @@ public final class SimulatedCluster<S> {
     messageDelayRate = delayRate;
   }
 
+  /** Replaces each peer request by the result of {@code filter} before it is handled. */
+  public void setRequestFilter(UnaryOperator<PeerRequest> filter) {
+    requestFilter = filter;
+  }
+
   /** Kills the node if it runs, and starts it again. Its incomplete futures never complete. */
   public void restartNode(int nodeId) {
     var process = new SimulatedProcess(world);
@@ -113,7 +121,7 @@ public final class SimulatedCluster<S> {
                 timeout,
                 peer -> {
                   shardScanCount += request.getPartition().getReadShard().hasScan() ? 1 : 0;
-                  return peer.transactions().handle(request);
+                  return peer.transactions().handle(requestFilter.apply(request));
                 });
     nodes.put(nodeId, nodeFactory.startNode(nodeId, process, peers));
   }
