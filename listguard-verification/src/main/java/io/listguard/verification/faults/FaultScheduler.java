@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +32,8 @@ final class FaultScheduler implements Closeable {
   private final Random random;
 
   /** {@code cluster} must not have been started. */
-  FaultScheduler(LocalCluster cluster, List<Fault> faults, Findings findings, long seed)
+  FaultScheduler(
+      LocalCluster cluster, List<Fault> faults, Duration peerDelay, Findings findings, long seed)
       throws IOException {
     this.cluster = cluster;
     this.faults = faults;
@@ -42,7 +44,7 @@ final class FaultScheduler implements Closeable {
       String markDirectory = Files.createDirectories(DiskFaults.getMarkDirectory(node)).toString();
       node.updateSettings(Map.of(ReplicationSettings.MARK_DIRECTORY.key(), markDirectory));
     }
-    NetworkFaults.installProxies(network, nodes);
+    NetworkFaults.installProxies(network, nodes, peerDelay);
     if (faults.stream().anyMatch(Fault::needsPreloadedLibrary)) {
       HostFaults.installLibrary(cluster.getDirectory(), nodes);
     }

@@ -43,6 +43,11 @@ public final class FaultsCommand extends CheckedRunCommand {
   @Option(names = "--index-nodes", description = "The number of index nodes, at least 3.")
   private int indexNodeCount = 3;
 
+  @Option(
+      names = "--peer-delay",
+      description = "One-way delay between index nodes. From 1ms, they batch their requests.")
+  private Duration peerDelay = Duration.ZERO;
+
   @Override
   void checkOptions() {
     super.checkOptions();
@@ -62,7 +67,7 @@ public final class FaultsCommand extends CheckedRunCommand {
   private void runOnLocalCluster(Path outputDirectory, Findings findings) throws IOException {
     long faultSeed = seed == null ? ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) : seed;
     try (LocalCluster cluster = createCluster(outputDirectory, indexNodeCount, Map.of());
-        var scheduler = new FaultScheduler(cluster, faults, findings, faultSeed)) {
+        var scheduler = new FaultScheduler(cluster, faults, peerDelay, findings, faultSeed)) {
       findings.logEvent("starting a cluster in " + outputDirectory + " with seed " + faultSeed);
       cluster.start();
       try (var run = new FaultRun(cluster.getEnvironment(), findings)) {

@@ -86,6 +86,11 @@ final class Findings {
     } else {
       incrementCount(result.isAnswer() ? CHECKED_OPERATION_COUNT : "unknown_outcome_count");
     }
+    if (operation.call() instanceof Call.AtomicBatch batch
+        && batch.steps().size() >= Scenarios.BATCH_NAMES.size()) {
+      incrementCount(
+          "large_batch_" + Ascii.toLowerCase(result.getClass().getSimpleName()) + "_count");
+    }
     if (result instanceof Result.Applied) {
       incrementCount("checked_mutation_count");
       if (operation.call() instanceof Call.AtomicBatch) {
@@ -95,8 +100,11 @@ final class Findings {
       }
     } else if (result instanceof Result.Listed listed) {
       incrementCount("checked_listing_count");
-      int pageSize = ((Call.ListDirectory) operation.call()).pageSize();
-      if (pageSize > 0 && listed.entries().size() > pageSize) {
+      var list = (Call.ListDirectory) operation.call();
+      if (!list.startAfter().isEmpty()) {
+        incrementCount("checked_start_after_listing_count");
+      }
+      if (list.pageSize() > 0 && listed.entries().size() > list.pageSize()) {
         incrementCount("checked_paged_listing_count");
       }
     }

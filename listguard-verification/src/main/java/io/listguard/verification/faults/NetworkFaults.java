@@ -10,6 +10,7 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.server.NodeSettings;
 import io.listguard.verification.faults.ProxyNetwork.Route;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,13 +26,15 @@ final class NetworkFaults {
   private NetworkFaults() {}
 
   /** Makes each node, from its next start, reach the other nodes and the store through proxies. */
-  static void installProxies(ProxyNetwork network, List<ClusterProcess> nodes) throws IOException {
+  static void installProxies(ProxyNetwork network, List<ClusterProcess> nodes, Duration peerDelay)
+      throws IOException {
     for (ClusterProcess node : nodes) {
       Settings settings = node.getSettings();
       Map<Integer, HostAndPort> peers = new TreeMap<>(settings.get(NodeSettings.PEERS));
       for (Map.Entry<Integer, HostAndPort> peer : peers.entrySet()) {
         var route = new Route(node.getName(), nodes.get(peer.getKey()).getName());
         if (!route.sender().equals(route.receiver())) {
+          network.delayRoute(route, peerDelay);
           peer.setValue(network.addProxy(route, peer.getValue().getPort()));
         }
       }

@@ -7,13 +7,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ final class ProxyNetwork implements Closeable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("proxy-%d").build());
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
+  private final Map<Route, Duration> delays = new ConcurrentHashMap<>();
   private Predicate<Route> blockedRoutes = route -> false;
 
   /** Returns an address at which {@code route.sender()} reaches {@code targetPort}. */
@@ -52,6 +56,11 @@ final class ProxyNetwork implements Closeable {
     threads.execute(() -> acceptConnections(listener, route, targetPort));
     return HostAndPort.fromParts(
         listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+  }
+
+  /** Delays each chunk of bytes on {@code route}, which also limits its throughput. */
+  void delayRoute(Route route, Duration delay) {
+    delays.put(route, delay);
   }
 
   /** Replaces the set of blocked routes. */
@@ -102,6 +111,7 @@ final class ProxyNetwork implements Closeable {
       destination.setTcpNoDelay(true);
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
+        TimeUnit.NANOSECONDS.sleep(delays.getOrDefault(route, Duration.ZERO).toNanos());
         awaitUnblocked(route);
         if (byteCount < 0 || source.isClosed()) {
           return;

@@ -32,6 +32,7 @@ final class Scenarios {
   private static final int MAX_PENDING_QUERIES = 64;
   private static final Duration MAX_QUERY_INTERVAL = Duration.ofMillis(40);
   private static final int CALLS_PER_WRITER = 100;
+  private static final int CALLS_PER_BATCH_WRITER = 30;
   private static final double PAGED_LISTING_SHARE = 0.25;
   private static final int MAX_PAGE_COUNT = 6;
   private static final double BATCH_COMMIT_SHARE = 0.3;
@@ -41,6 +42,9 @@ final class Scenarios {
   /** More than an import commits at once, and more than the default split threshold. */
   static final List<String> IMPORTED_NAMES =
       IntStream.range(0, 4500).mapToObj(Scenarios::formatFileName).toList();
+
+  /** A batch that renames all of these has more than 1,024 paths, so it reserves them. */
+  static final List<String> BATCH_NAMES = IMPORTED_NAMES.subList(0, 520);
 
   private final Executor threads;
   private final Duration lagBound;
@@ -92,6 +96,52 @@ final class Scenarios {
             generateQuery(
                 subtree.path(), getRandom().nextBoolean() ? temporary : output, fileCount),
         getMaxQueryInterval(fileCount));
+  }
+
+  /** Large batches move {@link #BATCH_NAMES} back and forth, among overwrites of those files. */
+  void runConflictingBatches(Subtree subtree) {
+    int fileCount = BATCH_NAMES.size();
+    List<String> directories = List.of(subtree.path(), subtree.path() + "/moved");
+    subtree.executeUntilAnswered(new Call.CreateDirectory(directories.get(1)));
+    var lookup = new Call.Lookup(formatFilePath(subtree.path(), 0));
+    if (subtree.executeUntilAnswered(lookup) instanceof Result.Rejected) {
+      executeCalls(subtree, fileCount, index -> generateOverwrite(subtree.path(), index));
+    }
+    Runnable writer =
+        () -> {
+          for (int i = 0; i < CALLS_PER_BATCH_WRITER && !stopRequested.getAsBoolean(); i++) {
+            int sourceIndex = getRandom().nextInt(2);
+            String source = directories.get(sourceIndex);
+            Call call =
+                getRandom().nextInt(3) == 0
+                    ? generateOverwrite(source, getRandom().nextInt(fileCount))
+                    : buildRenameBatch(
+                        source, directories.get(1 - sourceIndex), fileCount, /* overwrite= */ true);
+            if (subtree.executeCall(call) instanceof Result.Unknown) {
+              return;
+            }
+            sleepUpTo(lagBound);
+          }
+        };
+    sendQueriesUntil(
+        startThreads(WRITER_COUNT, writer),
+        subtree,
+        () -> generateQuery(subtree.path(), directories.get(getRandom().nextInt(2)), fileCount),
+        getMaxQueryInterval(fileCount));
+  }
+
+  private static Call generateOverwrite(String directory, int fileIndex) {
+    var content = new Content(getRandom().nextLong(), getRandom().nextInt(1, 4096));
+    return new Call.Put(formatFilePath(directory, fileIndex), content, true);
+  }
+
+  private static Call buildRenameBatch(
+      String source, String destination, int fileCount, boolean overwrite) {
+    IntFunction<Call.Mutation> renameFile =
+        index ->
+            new Call.Rename(
+                formatFilePath(source, index), formatFilePath(destination, index), overwrite);
+    return new Call.AtomicBatch(IntStream.range(0, fileCount).mapToObj(renameFile).toList());
   }
 
   /** Deletes and renames some of {@link #IMPORTED_NAMES} over about ten lag bounds. */
@@ -155,11 +205,7 @@ final class Scenarios {
     if (getRandom().nextDouble() < BATCH_COMMIT_SHARE) {
       subtree.executeUntilAnswered(new Call.CreateDirectory(output));
       executeCalls(subtree, fileCount, createFile);
-      IntFunction<Call.Mutation> renameFile =
-          index ->
-              new Call.Rename(
-                  formatFilePath(temporary, index), formatFilePath(output, index), false);
-      var batch = new Call.AtomicBatch(IntStream.range(0, fileCount).mapToObj(renameFile).toList());
+      Call batch = buildRenameBatch(temporary, output, fileCount, /* overwrite= */ false);
       // A larger batch takes longer, so it needs more stragglers to overlap all of it.
       commitAmongCreates(
           subtree, createFile, WRITER_COUNT, batch, STRAGGLER_COUNT + fileCount / 10);
@@ -209,13 +255,19 @@ final class Scenarios {
     };
   }
 
-  /** Some listings get a page size at which {@code entryCount} entries take several pages. */
+  /**
+   * Some listings get a page size at which {@code entryCount} entries take several pages. Half of
+   * those start at a key, and so read a window of a merged directory.
+   */
   private static Call generateListing(String path, boolean recursive, int entryCount) {
     int pageSize =
         getRandom().nextDouble() < PAGED_LISTING_SHARE
             ? entryCount / getRandom().nextInt(2, MAX_PAGE_COUNT + 1)
             : 0;
-    return new Call.ListDirectory(path, recursive, pageSize);
+    List<String> startKeys =
+        List.of("", "", "", "a", "a/a", formatFileName(getRandom().nextInt(entryCount)));
+    String startAfter = pageSize == 0 ? "" : startKeys.get(getRandom().nextInt(startKeys.size()));
+    return new Call.ListDirectory(path, recursive, pageSize, startAfter);
   }
 
   private static String formatFilePath(String directory, int index) {

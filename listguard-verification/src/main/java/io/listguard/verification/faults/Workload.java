@@ -32,7 +32,7 @@ final class Workload {
   private static final double KEPT_SUBTREE_SHARE = 0.03;
   private static final double MERGED_SUBTREE_SHARE = 0.4;
   private static final double IMPORTED_SUBTREE_SHARE = 0.25;
-  private static final int MIN_WORKERS_FOR_LARGE_IMPORTS = 8;
+  private static final int MIN_WORKERS_FOR_LARGE_SCENARIOS = 8;
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
@@ -62,8 +62,9 @@ final class Workload {
     for (int i = 0; i < workerCount; i++) {
       startWorker(this::createSubtreeWithRandomImport, mix.get(i % mix.size()));
     }
-    if (workerCount >= MIN_WORKERS_FOR_LARGE_IMPORTS) {
+    if (workerCount >= MIN_WORKERS_FOR_LARGE_SCENARIOS) {
       startWorker(this::startLargeImport, scenarios::runChangesDuringImport);
+      startWorker(() -> createSubtree(Scenarios.BATCH_NAMES), scenarios::runConflictingBatches);
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
       startWorker(this::createSubtree, probe::observePrune);
@@ -120,8 +121,13 @@ final class Workload {
   }
 
   private Subtree createSubtree() {
+    return createSubtree(List.of());
+  }
+
+  /** Only a subtree that starts in the store has the files of {@code storeNames}. */
+  private Subtree createSubtree(List<String> storeNames) {
     return ThreadLocalRandom.current().nextDouble() < MERGED_SUBTREE_SHARE
-        ? directory.createStoreOnlySubtree(List.of())
+        ? directory.createStoreOnlySubtree(storeNames)
         : directory.createAuthoritativeSubtree();
   }
 

@@ -33,10 +33,11 @@ public sealed interface Call {
 
   record Read(String path) implements Call {}
 
-  /** Reads all pages. A {@code pageSize} of 0 is the server's maximum. */
-  record ListDirectory(String path, boolean recursive, int pageSize) implements Call {
+  /** Reads all keys above {@code startAfter}. A {@code pageSize} of 0 is the server's maximum. */
+  record ListDirectory(String path, boolean recursive, int pageSize, String startAfter)
+      implements Call {
     public ListDirectory(String path, boolean recursive) {
-      this(path, recursive, 0);
+      this(path, recursive, 0, "");
     }
   }
 }

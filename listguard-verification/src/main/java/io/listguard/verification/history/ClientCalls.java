@@ -40,7 +40,8 @@ public final class ClientCalls {
     if (call instanceof Call.ListDirectory list) {
       ListOptions options = list.recursive() ? ListOptions.RECURSIVE : ListOptions.CHILDREN;
       return client
-          .listAsync(list.path(), options.withPageSize(list.pageSize()))
+          .listAsync(
+              list.path(), options.withPageSize(list.pageSize()).withStartAfter(list.startAfter()))
           .thenApply(ClientCalls::convertListing);
     }
     if (call instanceof Call.Read) {

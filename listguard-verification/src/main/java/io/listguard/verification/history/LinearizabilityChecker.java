@@ -249,6 +249,7 @@ public final class LinearizabilityChecker {
       return model.findErrors(call).contains(rejected.code());
     }
     if (call instanceof Call.ListDirectory list
+        && list.startAfter().isEmpty()
         && step.listingDigest()
             != tree.getListingDigest(
                 NamespaceModel.toDirectoryKey(list.path()), list.recursive())) {

@@ -88,7 +88,9 @@ final class NamespaceModel {
       return new Result.Applied();
     }
     if (call instanceof Call.ListDirectory list) {
-      return new Result.Listed(tree.listEntries(toDirectoryKey(list.path()), list.recursive()));
+      List<ListedEntry> entries = tree.listEntries(toDirectoryKey(list.path()), list.recursive());
+      entries.removeIf(entry -> entry.name().compareTo(list.startAfter()) <= 0);
+      return new Result.Listed(entries);
     }
     Content content = tree.getEntry(call.path());
     return content == null || isDirectory(call.path())

@@ -29,6 +29,14 @@ class LinearizabilityCheckerTest {
   }
 
   @Test
+  void rejectsEntryAtTheStartKey() {
+    addFiles("/a", "/b");
+    var list = new Call.ListDirectory("/", false, 1, "a");
+    addSequential(list, createListing("b"));
+    assertWrong(list, createListing("a", "b"), "unexpected entries [a:8]");
+  }
+
+  @Test
   void rejectsReappearanceAfterDelete() {
     addFiles("/f");
     addSequential(new Call.Delete("/f", false), APPLIED);
