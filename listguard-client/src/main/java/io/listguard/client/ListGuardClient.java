@@ -21,6 +21,7 @@ import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -280,6 +281,21 @@ public final class ListGuardClient implements AutoCloseable {
 
   public CompletableFuture<Void> deleteAsync(String path, DeleteMode mode) {
     return applyAsync(new Batch().delete(path, mode));
+  }
+
+  /**
+   * Deletes an empty directory. Given any {@code childNames}, it fails with {@code
+   * PRECONDITION_FAILED} unless one of them was recently deleted or renamed away from it. The index
+   * remembers that for about a minute after the name's tombstone is pruned.
+   */
+  public CompletableFuture<Void> deleteEmptiedDirectoryAsync(
+      String path, Collection<String> childNames) {
+    return Calls.start(
+        () ->
+            namespace
+                .apply(
+                    Mutation.deleteEmptiedDirectory(path, childNames), /* createParents= */ false)
+                .thenRun(() -> {}));
   }
 
   /** Applies all operations of {@code batch} at one instant, or none of them. */

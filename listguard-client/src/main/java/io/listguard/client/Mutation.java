@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Target;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ final class Mutation {
   static Mutation createDirectory(NamespacePath path) {
     var mutation = new Mutation();
     mutation.addTarget(mutation.request.getCreateDirectoryBuilder().getTargetBuilder(), path);
+    return mutation;
+  }
+
+  static Mutation deleteEmptiedDirectory(String path, Collection<String> childNames) {
+    Mutation mutation = of(new Batch().delete(path, DeleteMode.EMPTY_DIRECTORY));
+    mutation.request.getDeleteBuilder().addAllRemovedChildNames(childNames);
     return mutation;
   }
 

@@ -174,7 +174,7 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(List<String> keys) {
-    var deletion = new ObjectDeletion(client, scheduler);
+    var deletion = new ObjectDeletion(client, scheduler, /* keptDepth= */ 0);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (String key : keys) {
       DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;

@@ -44,6 +44,11 @@ final class GatewayErrors {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /** Returns whether {@code call} failed with {@code NOT_FOUND}, and passes on other failures. */
+  static CompletableFuture<Boolean> isNotFound(CompletableFuture<?> call) {
+    return ignore(call.thenApply(unused -> true), ErrorCode.NOT_FOUND).thenApply(Optional::isEmpty);
+  }
+
   private static Code getCode(ErrorCode code) {
     return switch (code) {
       case NOT_FOUND -> Code.NO_SUCH_KEY;

@@ -1,5 +1,8 @@
 package io.listguard.gateway;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ConcurrencyLimiter;
@@ -9,6 +12,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Exception;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -20,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * expect a prefix to disappear with its last object.
  *
  * <p>Invariant: a directory is tried once, after all deletes under it have ended. A request
- * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted,
- * because an earlier attempt of the request may have stopped between two levels.
+ * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted
+ * if the index has recently removed it, because an earlier attempt of the request may have stopped
+ * between two levels. Any other missing path leaves its parent, which may be a directory marker.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;
@@ -35,27 +40,50 @@ final class ObjectDeletion {
   private final ConcurrencyLimiter limiter;
   private final NavigableMap<Integer, Map<Target, CompletableFuture<Void>>> resultsByDepth =
       new ConcurrentSkipListMap<>();
+  private final Set<Target> unconditionalTargets = ConcurrentHashMap.newKeySet();
+  private final Multimap<Target, String> missingChildNames =
+      Multimaps.synchronizedMultimap(LinkedHashMultimap.create());
+  private final int keptDepth;
   private volatile @Nullable S3Exception parentFailure;
 
-  ObjectDeletion(ListGuardClient client, Executor executor) {
+  /** A path with at most {@code keptDepth} components is never deleted. */
+  ObjectDeletion(ListGuardClient client, Executor executor, int keptDepth) {
+    this.keptDepth = keptDepth;
     this.client = client;
     limiter = new ConcurrencyLimiter(executor, MAX_CONCURRENT_WEIGHT);
   }
 
   /** Returns the result that {@link #deleteAll} completes. A missing target is no failure. */
   CompletableFuture<Void> addTarget(NamespacePath path, DeleteMode mode) {
-    return path.isRoot()
-        ? CompletableFuture.completedFuture(null)
-        : resultsByDepth
-            .computeIfAbsent(path.getNames().size(), unused -> new ConcurrentHashMap<>())
-            .computeIfAbsent(new Target(path, mode), unused -> new CompletableFuture<>());
+    var target = new Target(path, mode);
+    unconditionalTargets.add(target);
+    return getOrCreateResult(target);
   }
 
-  /** Deletes the parent of {@code removedPath} if it is empty, and so on towards the root. */
-  void addParent(NamespacePath removedPath) {
+  private CompletableFuture<Void> getOrCreateResult(Target target) {
+    int depth = target.path().getNames().size();
+    return depth <= keptDepth
+        ? CompletableFuture.completedFuture(null)
+        : resultsByDepth
+            .computeIfAbsent(depth, unused -> new ConcurrentHashMap<>())
+            .computeIfAbsent(target, unused -> new CompletableFuture<>());
+  }
+
+  /**
+   * Deletes the parent of {@code removedPath} if it is empty, and so on towards the root.
+   *
+   * @param missing whether this request found {@code removedPath} absent
+   */
+  void addParent(NamespacePath removedPath, boolean missing) {
     NamespacePath parent = removedPath.getParent();
+    var target = new Target(parent, DeleteMode.EMPTY_DIRECTORY);
+    if (missing) {
+      missingChildNames.put(target, removedPath.getName());
+    } else {
+      unconditionalTargets.add(target);
+    }
     Futures.addCallback(
-        addTarget(parent, DeleteMode.EMPTY_DIRECTORY),
+        getOrCreateResult(target),
         unused -> {},
         failure -> {
           if (!(failure instanceof S3Exception e
@@ -104,13 +132,17 @@ final class ObjectDeletion {
   }
 
   private CompletableFuture<Void> deleteTarget(Target target) {
-    CompletableFuture<Boolean> deleted =
-        client.deleteAsync(target.path().toString(), target.mode()).thenApply(unused -> true);
+    String path = target.path().toString();
+    CompletableFuture<Void> deleted =
+        unconditionalTargets.contains(target)
+            ? client.deleteAsync(path, target.mode())
+            : client.deleteEmptiedDirectoryAsync(path, missingChildNames.removeAll(target));
     return GatewayErrors.ignore(
-            GatewayErrors.ignore(deleted, ErrorCode.NOT_FOUND),
+            GatewayErrors.isNotFound(deleted),
             ErrorCode.NOT_A_DIRECTORY,
             ErrorCode.IS_A_DIRECTORY,
-            ErrorCode.DIRECTORY_NOT_EMPTY)
-        .thenAccept(absent -> absent.ifPresent(unused -> addParent(target.path())));
+            ErrorCode.DIRECTORY_NOT_EMPTY,
+            ErrorCode.PRECONDITION_FAILED)
+        .thenAccept(absent -> absent.ifPresent(missing -> addParent(target.path(), missing)));
   }
 }

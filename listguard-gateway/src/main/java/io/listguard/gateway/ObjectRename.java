@@ -5,7 +5,6 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Exception;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -14,11 +13,14 @@ final class ObjectRename {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   private final ListGuardClient client;
-  private final ObjectDeletion deletion;
+  private final Executor executor;
   private final NamespacePath source;
   private final NamespacePath destination;
   private final boolean overwrite;
   private int attemptCount;
+
+  /** The destination's parents up to this depth were not created by this rename. */
+  private int minExistingDepth = Integer.MAX_VALUE;
 
   ObjectRename(
       ListGuardClient client,
@@ -30,22 +32,21 @@ final class ObjectRename {
     this.source = source;
     this.destination = destination;
     this.overwrite = overwrite;
-    deletion = new ObjectDeletion(client, executor);
+    this.executor = executor;
   }
 
   CompletableFuture<Void> renameObject() {
     CompletableFuture<Void> result =
         Futures.repeatWhile(
             () -> client.lookupAsync(source.toString()).thenCompose(unused -> attemptRename()));
-    return isNotFound(result)
+    return GatewayErrors.isNotFound(result)
         .thenCompose(
-            sourceMissing -> {
-              deletion.addParent(source);
-              if (sourceMissing && attemptCount > 0) {
-                deletion.addParent(destination);
-              }
-              return deletion.deleteAll();
-            })
+            sourceMissing ->
+                (sourceMissing
+                        ? removeParents(destination, /* missing= */ false, minExistingDepth)
+                        : result)
+                    .thenCompose(
+                        unused -> removeParents(source, sourceMissing, /* keptDepth= */ 0)))
         .thenCompose(unused -> result);
   }
 
@@ -57,16 +58,44 @@ final class ObjectRename {
           "Concurrent requests removed %s %d times"
               .formatted(destination.getParent(), MAX_ATTEMPT_COUNT));
     }
-    return isNotFound(
-        client
-            .createDirectoriesAsync(destination.getParent().toString())
-            .thenCompose(
-                unused ->
-                    client.renameAsync(source.toString(), destination.toString(), overwrite)));
+    return findExistingDepth(destination.getParent())
+        .thenCompose(
+            depth ->
+                GatewayErrors.isNotFound(
+                    createParents(depth)
+                        .thenCompose(
+                            unused ->
+                                client.renameAsync(
+                                    source.toString(), destination.toString(), overwrite))));
   }
 
-  private static CompletableFuture<Boolean> isNotFound(CompletableFuture<Void> call) {
-    return GatewayErrors.ignore(call.thenApply(unused -> true), ErrorCode.NOT_FOUND)
-        .thenApply(Optional::isEmpty);
+  private CompletableFuture<Integer> findExistingDepth(NamespacePath path) {
+    if (path.isRoot()) {
+      return CompletableFuture.completedFuture(0);
+    }
+    // An ancestor that the gateway may not read is one that it cannot create or delete either.
+    return GatewayErrors.ignore(
+            GatewayErrors.isNotFound(client.lookupAsync(path.toString())),
+            ErrorCode.PERMISSION_DENIED)
+        .thenCompose(
+            missing ->
+                missing.orElse(false)
+                    ? findExistingDepth(path.getParent())
+                    : CompletableFuture.completedFuture(path.getNames().size()));
+  }
+
+  private CompletableFuture<Void> createParents(int existingDepth) {
+    minExistingDepth = Math.min(minExistingDepth, existingDepth);
+    NamespacePath parent = destination.getParent();
+    return existingDepth == parent.getNames().size()
+        ? CompletableFuture.completedFuture(null)
+        : client.createDirectoriesAsync(parent.toString());
+  }
+
+  private CompletableFuture<Void> removeParents(
+      NamespacePath path, boolean missing, int keptDepth) {
+    var deletion = new ObjectDeletion(client, executor, keptDepth);
+    deletion.addParent(path, missing);
+    return deletion.deleteAll();
   }
 }

@@ -84,6 +84,24 @@ class EmptyParentsTest {
     assertThat(namespace.paths).isEmpty();
   }
 
+  @Test
+  void requestsForAMissingKeyKeepAnEmptyDirectory() {
+    namespace.paths.remove("/a/b/file");
+    scheduler.await(bucket.deleteObjects(List.of("a/b/file", "a/b/x/y", "a/b/z/")));
+    assertFailure(renameFile(), S3Exception.Code.NO_SUCH_KEY);
+    assertThat(namespace.paths).containsExactly("/a", "/a/b");
+  }
+
+  @Test
+  void failedRenameRemovesOnlyTheParentsThatItCreated() {
+    namespace.paths.add("/c");
+    removeBeforeFirstRename("/a/b/file");
+    assertFailure(
+        bucket.renameObject("a/b/file", "c/d/e/file", new WriteCondition(null, false)),
+        S3Exception.Code.NO_SUCH_KEY);
+    assertThat(namespace.paths).containsExactly("/c");
+  }
+
   private void refuseDeletes(String path, ErrorCode code) {
     namespace.interceptor =
         mutation -> {
@@ -97,7 +115,7 @@ class EmptyParentsTest {
     namespace.interceptor =
         mutation -> {
           if (mutation.hasRename()) {
-            namespace.paths.remove(path);
+            namespace.removePath(path);
             namespace.interceptor = unused -> {};
           }
         };

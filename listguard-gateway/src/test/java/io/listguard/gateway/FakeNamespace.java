@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 /** An index node that holds a set of paths without types, and answers at once. */
 final class FakeNamespace implements RpcChannel {
   final Set<String> paths = new TreeSet<>();
+  private final Set<String> removedPaths = new TreeSet<>();
 
   /** Runs before each mutation, and refuses it by throwing a {@link RequestException}. */
   Consumer<MutationRequest> interceptor = mutation -> {};
@@ -48,7 +49,14 @@ final class FakeNamespace implements RpcChannel {
     MutationRequest mutation = request.getMutation();
     interceptor.accept(mutation);
     if (mutation.hasDelete()) {
-      removePath(resolveTarget(mutation.getDelete().getTarget()));
+      String path = resolveTarget(mutation.getDelete().getTarget());
+      checkExists(path, ErrorCode.NOT_FOUND);
+      var childNames = mutation.getDelete().getRemovedChildNamesList();
+      if (!childNames.isEmpty()
+          && childNames.stream().noneMatch(name -> removedPaths.contains(path + "/" + name))) {
+        throw new RequestException(ErrorCode.PRECONDITION_FAILED, path);
+      }
+      removePath(path);
     } else if (mutation.hasRename()) {
       String destination = resolveTarget(mutation.getRename().getDestination());
       removePath(resolveTarget(mutation.getRename().getSource()));
@@ -64,12 +72,13 @@ final class FakeNamespace implements RpcChannel {
     return target.getPath();
   }
 
-  private void removePath(String path) {
+  void removePath(String path) {
     checkExists(path, ErrorCode.NOT_FOUND);
     if (paths.stream().anyMatch(other -> other.startsWith(path + "/"))) {
       throw new RequestException(ErrorCode.DIRECTORY_NOT_EMPTY, path);
     }
     paths.remove(path);
+    removedPaths.add(path);
   }
 
   private void checkExists(String path, ErrorCode code) {

@@ -3,6 +3,8 @@ package io.listguard.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -310,6 +312,33 @@ class S3EndpointsIT {
                   .contents())
           .extracting(S3Object::key)
           .containsExactly("job/temporary/2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STORE, GATEWAY})
+  void deleteOfAMissingKeyKeepsADirectoryMarker(String endpoint) throws IOException {
+    String marker = endpoint + "/marker/";
+    try (S3Client s3 = connect(endpoint)) {
+      putText(s3, marker + "deleted", "");
+      s3.deleteObject(delete -> delete.bucket(bucket).key(marker + "deleted"));
+      putText(s3, marker, "");
+      for (String name : List.of("deleted", "_SUCCESS", "a/", "a/b/c")) {
+        s3.deleteObject(delete -> delete.bucket(bucket).key(marker + name));
+        assertThat(s3.headObject(head -> head.bucket(bucket).key(marker)).contentLength()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void repeatedDeleteRemovesTheParentsThatTheFirstOneLeft() throws IOException {
+    try (S3Client s3 = connect(GATEWAY);
+        var client = ListGuardClient.builder().environment(cluster.getEnvironment()).build()) {
+      putText(s3, "emptied/a/b/file", "");
+      client.delete("/emptied/a/b/file", DeleteMode.FILE);
+      client.delete("/emptied/a/b", DeleteMode.EMPTY_DIRECTORY);
+      s3.deleteObject(delete -> delete.bucket(bucket).key("emptied/a/b/file"));
+      assertStatus(404, () -> s3.headObject(head -> head.bucket(bucket).key("emptied/")));
     }
   }
 

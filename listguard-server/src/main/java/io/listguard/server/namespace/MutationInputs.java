@@ -16,6 +16,7 @@ import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Slot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -40,6 +41,9 @@ final class MutationInputs {
   private static final int MAX_STORE_LOOKUPS = 64;
 
   private static final int MAX_CONCURRENT_DIRECTORIES = 256;
+
+  /** Below the minimum history retention. */
+  private static final Duration MAX_REMOVAL_AGE = Duration.ofSeconds(55);
 
   /**
    * A name that the mutation reads or writes.
@@ -285,6 +289,23 @@ final class MutationInputs {
       entries.put(key, entry);
       transaction.putEntry(key, entry);
     }
+  }
+
+  /**
+   * Returns whether one of {@code names} in an empty directory has a tombstone, or was written
+   * within {@link #MAX_REMOVAL_AGE} and after any split. A prune is such a write.
+   */
+  CompletableFuture<Boolean> hasRecentRemoval(DirectoryEntry directory, List<String> names) {
+    long directoryId = directory.getDirectoryId();
+    long epoch = index.getLayout(directoryId).rewindTo(timestamp).epoch();
+    long changedSince = Math.max(epoch, timestamp - MAX_REMOVAL_AGE.toNanos());
+    return index
+        .getDirectories()
+        .getSlots(directoryId, names, changedSince, timestamp)
+        .thenApply(
+            read ->
+                !read.changes().isEmpty()
+                    || read.slots().stream().anyMatch(named -> named.getSlot().hasTombstone()));
   }
 
   boolean isEmpty(DirectoryEntry directory) {

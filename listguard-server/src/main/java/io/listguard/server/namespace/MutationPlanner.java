@@ -74,6 +74,10 @@ final class MutationPlanner {
     if (steps.get(0) instanceof MutationStep.DirectoryCreation step) {
       return createDirectory(inputs.getPosition(step.target().path()));
     }
+    if (steps.get(0) instanceof MutationStep.Deletion step
+        && step.request().getRemovedChildNamesCount() > 0) {
+      return deleteEmptiedDirectory(inputs.getPosition(step.target().path()), step.request());
+    }
     deleteAndRename(steps);
     return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
   }
@@ -159,6 +163,23 @@ final class MutationPlanner {
     Entry entry = getExisting(position);
     checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
     remove(position, entry, /* replaced= */ false);
+  }
+
+  private CompletableFuture<MutationResponse> deleteEmptiedDirectory(
+      Position position, Delete request) {
+    DirectoryEntry directory = getExisting(position).getDirectory();
+    delete(position, request);
+    return inputs
+        .hasRecentRemoval(directory, request.getRemovedChildNamesList())
+        .thenApply(
+            removed -> {
+              if (!removed) {
+                throw new RequestException(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "None of removed_child_names was recently in " + position.toPath());
+              }
+              return MutationResponse.getDefaultInstance();
+            });
   }
 
   private void rename(Position source, Position destination, boolean overwrite) {

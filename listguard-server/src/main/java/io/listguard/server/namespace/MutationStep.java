@@ -58,7 +58,7 @@ sealed interface MutationStep {
       case CREATE_DIRECTORY ->
           List.of(new DirectoryCreation(parseNew(request.getCreateDirectory().getTarget(), false)));
       case RENAME -> List.of(parse(request.getRename()));
-      case DELETE -> List.of(parse(request.getDelete()));
+      case DELETE -> List.of(parse(request.getDelete(), /* inBatch= */ false));
       case BATCH -> parse(request.getBatch());
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "The mutation has no operation");
@@ -73,7 +73,7 @@ sealed interface MutationStep {
           "A batch must have 1 to " + MAX_BATCH_STEPS + " operations, not " + stepCount);
     }
     List<MutationStep> steps = new ArrayList<>(stepCount);
-    batch.getDeletesList().forEach(delete -> steps.add(parse(delete)));
+    batch.getDeletesList().forEach(delete -> steps.add(parse(delete, /* inBatch= */ true)));
     batch.getRenamesList().forEach(rename -> steps.add(parse(rename)));
     propagateEmptinessChecks(steps);
     return steps;
@@ -124,7 +124,15 @@ sealed interface MutationStep {
         rename.getOverwrite());
   }
 
-  private static MutationStep parse(Delete delete) {
+  private static MutationStep parse(Delete delete, boolean inBatch) {
+    if (delete.getRemovedChildNamesCount() > 0
+        && (inBatch
+            || delete.getRecursive()
+            || delete.getExpectedKind() != Delete.Kind.DIRECTORY)) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "removed_child_names requires a single, non-recursive delete of a directory");
+    }
     return new Deletion(parseExisting(delete.getTarget(), !delete.getRecursive()), delete);
   }
 
