@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -40,6 +42,7 @@ final class DiskStorage implements ShardStorage {
     chunkDirectory = Files.createDirectories(directory.resolve("chunks"));
     // In the default temporary directory, each killed process would leave a copy of the library.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     Options options =
         new Options()
             .setCreateIfMissing(true)

@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.Principal;
 import io.listguard.s3api.S3Server;
 import io.listguard.simulator.proto.ShardRequest;
 import io.listguard.simulator.proto.ShardResponse;
+import io.netty.util.ResourceLeakDetector;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,6 +43,7 @@ public final class Simulator {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
 
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     new Simulator(Settings.loadFromArguments(arguments, SimulatorSettings.ALL)).start();
     Thread.currentThread().join();
   }

@@ -23,6 +23,7 @@ public record ReconcilerConfig(
     Duration leaseDuration,
     Duration ownershipGrace,
     int maxStoreRequests,
+    int maxDirectoryRate,
     int maxImportScans,
     long maxSingleCopyBytes,
     List<NamespacePath> exclusivePaths) {
@@ -75,6 +76,13 @@ public record ReconcilerConfig(
           1,
           65_536,
           "The number of store writes, and of store reads, that one node's reconciler has in flight.");
+  private static final Setting<Integer> MAX_DIRECTORY_RATE =
+      Setting.ofInt(
+          "reconciler.max-directory-rate",
+          3500,
+          100,
+          10_000_000,
+          "The number of files per second that are copied after the rename of one directory, or released after its delete. The default is S3's write rate for one prefix.");
   private static final Setting<Integer> MAX_IMPORT_SCANS =
       Setting.ofInt(
           "reconciler.max-import-scans",
@@ -104,6 +112,7 @@ public record ReconcilerConfig(
           OWNERSHIP_GRACE,
           CLOCK_MARGIN,
           MAX_STORE_REQUESTS,
+          MAX_DIRECTORY_RATE,
           MAX_IMPORT_SCANS,
           MAX_SINGLE_COPY_SIZE,
           EXCLUSIVE_PATHS);
@@ -123,6 +132,7 @@ public record ReconcilerConfig(
         Comparators.max(MIN_LEASE_DURATION, scale.apply(LEASE_DURATION)),
         Comparators.max(MIN_REQUEST_WINDOW, settings.get(OWNERSHIP_GRACE)),
         settings.get(MAX_STORE_REQUESTS),
+        settings.get(MAX_DIRECTORY_RATE),
         settings.get(MAX_IMPORT_SCANS),
         Math.max(
             ObjectStore.MIN_PART_BYTES,

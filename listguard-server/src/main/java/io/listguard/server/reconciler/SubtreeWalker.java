@@ -37,6 +37,9 @@ import java.util.function.Function;
  */
 record SubtreeWalker(
     ReconcilerContext context, Relocator relocator, ConcurrencyLimiter walkLimiter) {
+  /** A smaller page is nearly always the last of its directory. */
+  private static final int MIN_PACED_PAGE_SIZE = 2048;
+
   /** Starts or queues the relocation of every entry. */
   CompletableFuture<Void> walkMoved(List<StoredRow> rows) {
     return runTasks(
@@ -224,12 +227,28 @@ record SubtreeWalker(
       boolean tombstones,
       Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
     return context
-        .scanSlots(directoryId, tombstones, visitor)
+        .scanSlots(directoryId, tombstones, tombstones ? visitor : limitRate(visitor))
         .thenAccept(
             complete -> {
               if (!complete) {
                 throw new ConflictException("A slot of directory " + directoryId + " has changed");
               }
             });
+  }
+
+  /** At full speed, one large directory delays clients (journal/111-directory-rate.md). */
+  private Function<List<NamedSlot>, CompletableFuture<Boolean>> limitRate(
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    return page -> {
+      if (page.size() < MIN_PACED_PAGE_SIZE) {
+        return visitor.apply(page);
+      }
+      CompletableFuture<Void> interval =
+          context
+              .scheduler()
+              .sleep(
+                  Duration.ofSeconds(page.size()).dividedBy(context.config().maxDirectoryRate()));
+      return visitor.apply(page).thenCombine(interval, (more, unused) -> more);
+    };
   }
 }

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +113,26 @@ class ReconcilerTest {
           .filteredOn(key -> key.startsWith("b/"))
           .containsExactly("b/", "b/old");
     }
+  }
+
+  @Test
+  void renamedDirectoryIsCopiedAtTheConfiguredRate() {
+    int fileCount = 4500;
+    var paced =
+        new ReconcilerFixture(
+            1,
+            200,
+            Map.of("reconciler.max-directory-rate", "100"),
+            store ->
+                List.of(createKeys("a/", fileCount)).forEach(key -> store.putObject(key, "x")));
+    LongSupplier copyCount = () -> paced.bucket.getRequestCount(S3Operation.COPY);
+    paced.world.runFor(LAG.multipliedBy(2));
+    paced.renamePath("/a", "/b");
+
+    paced.world.runFor(Duration.ofSeconds(35));
+    assertThat(copyCount.getAsLong()).isStrictlyBetween(0L, (long) fileCount);
+    paced.world.runFor(Duration.ofSeconds(30));
+    assertThat(copyCount.getAsLong()).isEqualTo(fileCount);
   }
 
   @Test
