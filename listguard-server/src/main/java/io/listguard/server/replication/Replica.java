@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
+import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.ReplicaStatus.Role;
@@ -219,8 +220,15 @@ final class Replica implements RpcFactoryAdapter.Sender {
     if (request instanceof AppendEntriesRequest append) {
       return handleAppend(append);
     }
-    return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(node::handleRequest, host.blockingExecutor());
+    // SOFAJRaft continues an election after its shutdown, and throws when it sends the first vote
+    // request.
+    return Futures.recover(
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(node::handleRequest, host.blockingExecutor()),
+        IllegalStateException.class,
+        failure -> {
+          throw stopped ? createRefusal() : failure;
+        });
   }
 
   /** Keeps the order of arrival, and stays on the network thread if SOFAJRaft will not block. */
