@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -25,6 +26,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** Histories in RocksDB and chunks in files. Writes survive a process crash but are not synced. */
@@ -35,8 +37,8 @@ final class DiskStorage implements ShardStorage {
 
   private final RocksDB database;
   private final Path chunkDirectory;
-  private final WriteOptions loggedWrite;
-  private final WriteOptions unloggedWrite;
+  private final WriteOptions writeOptions;
+  private final HistoryWriter writer = new HistoryWriter(this::writeHistories);
 
   DiskStorage(Path directory) throws IOException {
     chunkDirectory = Files.createDirectories(directory.resolve("chunks"));
@@ -46,10 +48,6 @@ final class DiskStorage implements ShardStorage {
     Options options =
         new Options()
             .setCreateIfMissing(true)
-            // Writers then wait for each other only to append to the log. Shard orders each key's
-            // writes.
-            .setUnorderedWrite(true)
-            // A write stall would block the network threads, and so all reads.
             .setMaxWriteBufferNumber(6)
             // Most objects are deleted within minutes. Large levels rewrite them less often
             // meanwhile.
@@ -66,8 +64,7 @@ final class DiskStorage implements ShardStorage {
                 new BlockBasedTableConfig()
                     .setFilterPolicy(new BloomFilter())
                     .setBlockCache(new LRUCache(256 << 20)));
-    loggedWrite = new WriteOptions();
-    unloggedWrite = new WriteOptions().setDisableWAL(true);
+    writeOptions = new WriteOptions();
     database = access(() -> RocksDB.open(options, directory.resolve("keys").toString()));
   }
 
@@ -82,6 +79,10 @@ final class DiskStorage implements ShardStorage {
 
   @Override
   public KeyHistory getHistory(ByteString key) {
+    KeyHistory pending = writer.findPending(key);
+    if (pending != null) {
+      return pending;
+    }
     return access(
         () ->
             KeyHistory.parseFrom(
@@ -89,16 +90,29 @@ final class DiskStorage implements ShardStorage {
   }
 
   @Override
-  public void putHistory(ByteString key, KeyHistory history, boolean durable) {
-    WriteOptions options = durable ? loggedWrite : unloggedWrite;
+  public void putHistory(ByteString key, KeyHistory history) {
+    writer.putHistory(key, history);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitWrites() {
+    return writer.awaitWrites();
+  }
+
+  private void writeHistories(Map<ByteString, KeyHistory> histories) {
     access(
         () -> {
-          if (history.getVersionsCount() == 0) {
-            database.delete(options, key.toByteArray());
-          } else {
-            database.put(options, key.toByteArray(), history.toByteArray());
+          try (var batch = new WriteBatch()) {
+            for (Map.Entry<ByteString, KeyHistory> entry : histories.entrySet()) {
+              if (entry.getValue().getVersionsCount() == 0) {
+                batch.delete(entry.getKey().toByteArray());
+              } else {
+                batch.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
+              }
+            }
+            database.write(writeOptions, batch);
           }
-          return history;
+          return histories;
         });
   }
 

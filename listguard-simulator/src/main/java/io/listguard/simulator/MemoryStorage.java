@@ -20,7 +20,7 @@ final class MemoryStorage implements ShardStorage {
   }
 
   @Override
-  public void putHistory(ByteString key, KeyHistory history, boolean durable) {
+  public void putHistory(ByteString key, KeyHistory history) {
     histories.compute(
         key, (unusedKey, unusedValue) -> history.getVersionsCount() == 0 ? null : history);
   }

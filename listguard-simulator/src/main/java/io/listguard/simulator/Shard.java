@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.simulator.proto.ChunkAccess;
@@ -133,8 +134,7 @@ final class Shard {
                 .setVersions(
                     history.getVersionsCount() - 1,
                     newest.toBuilder().setCachedAbsenceMillis(expiry))
-                .build(),
-            /* durable= */ true);
+                .build());
       }
       return;
     }
@@ -177,8 +177,7 @@ final class Shard {
         key,
         (write.getKeepChunks() ? KeyHistory.newBuilder() : history.toBuilder())
             .addVersions(version)
-            .build(),
-        /* durable= */ true);
+            .build());
     long settleMillis = Math.max(version.getListSettleMillis(), version.getReadSettleMillis());
     if (settleMillis > now && (history.getVersionsCount() > 0 || !write.hasObject())) {
       scheduleCleanup(key, settleMillis);
@@ -201,11 +200,7 @@ final class Shard {
     synchronized (this) {
       keys = unsettledKeysBySecond.removeAll(second);
     }
-    keys.forEach(
-        key ->
-            runLocked(
-                key,
-                () -> storeWithoutSettled(key, storage.getHistory(key), /* durable= */ false)));
+    keys.forEach(key -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
   }
 
   private void drawLags(KeyVersion.Builder version, ByteString key, boolean newKey) {
@@ -225,7 +220,7 @@ final class Shard {
   }
 
   /** Stores {@code history} without the versions that no request can see any more. */
-  private void storeWithoutSettled(ByteString key, KeyHistory history, boolean durable) {
+  private void storeWithoutSettled(ByteString key, KeyHistory history) {
     long now = scheduler.currentTimeMillis();
     List<KeyVersion> versions = history.getVersionsList();
     int firstKept = 0;
@@ -239,11 +234,15 @@ final class Shard {
         key,
         KeyHistory.newBuilder()
             .addAllVersions(versions.subList(firstKept, versions.size()))
-            .build(),
-        durable);
-    versions
-        .subList(0, firstKept)
-        .forEach(version -> router.deleteChunks(version.getObject().getChunksList()));
+            .build());
+    for (KeyVersion version : versions.subList(0, firstKept)) {
+      if (version.getObject().getChunksCount() > 0) {
+        Futures.addCallback(
+            storage.awaitWrites(),
+            unused -> router.deleteChunks(version.getObject().getChunksList()),
+            failure -> {});
+      }
+    }
   }
 
   private void listKeys(KeyRange range, boolean consistent, ShardResponse.Builder page) {

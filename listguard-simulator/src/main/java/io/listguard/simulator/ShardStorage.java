@@ -3,6 +3,7 @@ package io.listguard.simulator;
 import com.google.protobuf.ByteString;
 import io.listguard.simulator.proto.KeyHistory;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,13 @@ interface ShardStorage {
   /** Returns a history without versions for an unknown key. */
   KeyHistory getHistory(ByteString key);
 
-  /**
-   * Removes the key if {@code history} has no versions. A crash may undo a write that is not {@code
-   * durable}.
-   */
-  void putHistory(ByteString key, KeyHistory history, boolean durable);
+  /** An empty history removes the key. {@link #getHistory} returns the new history at once. */
+  void putHistory(ByteString key, KeyHistory history);
+
+  /** Completes when all earlier histories are visible to cursors and survive a process crash. */
+  default CompletableFuture<Void> awaitWrites() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   Cursor openCursor(ByteString endKey);
 

@@ -39,6 +39,7 @@ public final class Simulator {
   private final FaultInjector faults;
   private final SimulatorControl peers;
   private final ShardRouter router;
+  private final ShardStorage storage;
   private final Shard shard;
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -58,13 +59,8 @@ public final class Simulator {
     faults = new FaultInjector(scheduler, settings);
     peers = SimulatorControl.connect(settings, eventLoops);
     router = new ShardRouter(settings.get(SimulatorSettings.PEERS).size(), this::route);
-    shard =
-        new Shard(
-            shardIndex,
-            router,
-            new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY)),
-            scheduler,
-            faults);
+    storage = new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY));
+    shard = new Shard(shardIndex, router, storage, scheduler, faults);
   }
 
   void start() throws IOException {
@@ -92,7 +88,11 @@ public final class Simulator {
       // Merging and formatting a page would hold up the network thread for milliseconds.
       return request.hasList() ? response.thenApplyAsync(page -> page, shardExecutor) : response;
     }
-    return request.hasReadKey() || request.hasWrite()
+    if (request.hasWrite()) {
+      ShardResponse response = shard.handle(request);
+      return storage.awaitWrites().thenApply(unused -> response);
+    }
+    return request.hasReadKey()
         ? CompletableFuture.completedFuture(shard.handle(request))
         : CompletableFuture.supplyAsync(() -> shard.handle(request), shardExecutor);
   }
