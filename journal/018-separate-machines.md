@@ -29,11 +29,29 @@ at most 1 ms and writes after 8.
 | batched | 45,600, 24,800 | 87,300, 53,900 | 1.92, 2.18 |
 
 On three nodes it also halved the median listing at 20,000/s, from 80 to 40 ms, in one run each. The nine-node listing run was cut off.
-That supports the expected limit. It is **not adopted yet**: equal runs differed by a factor of 1.8 as the hosts' load changed, its added delay is
-unmeasured on a fast network, and it has not passed the fault tests.
+That supports the expected limit, although equal runs differed by a factor of 1.8. The patch applies to 590f4b7, and would also delay requests on a fast network.
 
 **A rolling restart** of the five nodes, during the preload of 40 million files, failed no call.
 
 **The night's p99 is unexplained.** By tenths it was 77, 100, 62, 70, 71, 135, 176, 197, 159 and 236 ms, so it stepped up at the kill. The leaders were balanced again at the end.
 Candidates are clients that kept two connections active, the five-node cluster's measurement, which began in the same minute and may have shared hosts, and the
 generators, whose live heap grew from 0.4 to 2.3 GB. A night with nothing else running would tell them apart.
+
+## Batching by the round-trip time (adopted)
+
+A node now batches only while its pings to that peer take 2 ms or more, and sends at once after an idle interval. These runs shared one set of machines.
+
+| creates/s in one directory | 3 nodes, 15,000 writers | 3 nodes, 5,000 writers | 9 nodes, 15,000 writers |
+| --- | --- | --- | --- |
+| 590f4b7 | 45,400, 36,600 | 52,200 | 78,600 |
+| batched | 24,800, 30,000, 45,900 | 57,200 | 104,600, 124,200, 93,800 |
+
+One more batched run on three nodes overran its time slot, and four of its ten generators reported 7,800/s together.
+
+**Perhaps a loss.** With 5,000 busy connections per node the tunnel lost packets, and calls took up to 7 s without batching and 16 s with it. A lost packet now stalls
+all small requests to that peer, which may explain the low runs.
+
+**A saturated machine also has slow pings,** and batching adds thread hops there. On 8 overloaded cores, three alternating runs had a median listing of 259, 105 and 49 ms
+with it, and 49, 96 and 98 ms without. Builds ran beside the first. That shows neither a gain nor a loss.
+
+On five nodes, a run of 30 s per rate with 1.7 million files had a p99 of 110, 140 and 264 ms at 5,000, 10,000 and 20,000 listings/s. It dropped no call.

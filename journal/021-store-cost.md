@@ -34,3 +34,10 @@ The removal of a settled version skips the log, and there are six network thread
 
 The stall itself was not reproduced, and the run's RocksDB log was not kept, so a write stall is not ruled out. There were two
 memtables and one compaction thread, which used half a core. There are now eight memtables, six background jobs and higher level-0 limits.
+
+## A convoy of writers
+
+On a contended host, batch deletes again had no answer for 30 s, while the store used only 3.1 cores. Each key was a RocksDB write of its own, and writers pass
+the log on in order, so each waits until the previous one has been scheduled. Waiting and waking in that queue were 15% of the store's profile. The network threads waited in it too.
+
+One thread now writes all keys in batches, and a request is answered after its batch. No network thread waits for it.

@@ -31,3 +31,13 @@ equals 1. A new leader was expected to wait in the worker pool, but that took at
 
 These runs show no gain in the gap beyond their noise. At the third kill, both survivors had restarted less than a minute before.
 The first three causes grow with the clients and the load, so their effect has to be measured at peak.
+
+## At peak
+
+In a short run at 10,000 listings/s on 32 vCPUs, the survivors' connections were reset 320 ms after the killed node's threads had ended, presumably because the kernel
+frees a process's memory before its sockets. The elections took 45 to 95 ms more. The rest of a gap of 1.0 s went into the backlog and 2,700 new connections.
+
+**Wrong guess.** The failure deoptimizes hot methods, and for a second the compiler took 4 to 6 cores in a survivor and in the generator. We expected that to be the gap.
+With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` it took 1.3 to 2 cores in the survivor, but the slowest listing was 1.02 s against 1.07.
+
+**The slowest delete,** 1.8 to 2.2 s, included the workload's own wait for a job's readers, which is over a second. `delete_call` now times the call alone.

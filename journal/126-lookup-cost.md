@@ -32,3 +32,8 @@ The nightly cycle has about 30 in an interval, and stays paced.
 
 **Not built.** SOFAJRaft wakes its replicators through a thread pool, which is 1 of the 17 hops of a mkdir. Running that task in the caller would
 depend on the library's thread names and lock order.
+
+**Later writes.** A read of named slots scanned the history of every write to the shard after its timestamp. During concurrent directory renames that was 8.3% of a node's
+profile, and about 0.3% in the nightly cycle. It is now skipped if every slot's version is old enough. The rate was not measured apart.
+
+**The limit of a blocking caller.** At 302,000 lookups/s, the client took 13.4 cores and the nodes about 9. Over half of the client's samples were context switches and wake-ups.
