@@ -45,3 +45,21 @@ once one takes 50 ms. That is a closed loop in an open-loop benchmark, so it now
 deleted files had reached their natural keys, against 100% with the wait. So they give no key number, and `conditions_met` now includes that share.
 
 **Perhaps a loss.** The simulator got memtables of 256 MiB, to write less. It used 4.0 to 4.3 cores afterwards and 3.8 before, but with more copies to make.
+
+## With the preload copied
+
+| commit | host's steal time in the measurement | p99 of small first listings | p99 of store reads | cause, or change since the row above |
+| --- | --- | --- | --- | --- |
+| 590f4b7 | 0% | 106 ms | 1.5 s | The generator lacked its JVM options. |
+| ae68186 | up to 51% | 795 ms | over 1% dropped | Entry 111's pacing. Another benchmark of ours ran meanwhile, and may have shared the host. |
+| 5d204d1 | up to 10% | 309 ms | 475 ms | The store's batched writes (entry 021). |
+
+Three more runs were stopped before their warm-up: two for their hosts' steal time, and one to change the store. docs/performance.md has all complete runs of 5d204d1.
+
+**Not testable.** The scheduler's `SIS_UTIL` feature shortens the search for an idle CPU as load rises, which could explain the idle quarter of a saturated machine.
+These machines' kernel refuses changes to it.
+
+**20,000 clients** exceeded the limit of open files of the one generator process, so they are unmeasured.
+
+**Unexplained.** First listings of 100,000 files at 5,000/s had a p99 of 42 to 49 ms in an earlier series, and 390 ms in the one quiet run of ae68186.
+The index took less CPU for each, so we suspect the generator's collector. The builds have not been alternated.
