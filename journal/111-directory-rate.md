@@ -13,3 +13,5 @@ That run also lacked the generator's documented JVM options, by mistake.
 The later steps of a file are due at fixed delays after its copy or release, so they are spread too.
 
 **Cost.** A directory of 100,000 files takes 29 s to copy, even on a faster store. Clients of ListGuard do not wait for that.
+
+**Gain.** It was not measured apart from the store's batched writes (entry 021). With both, store reads had a p99 of 28 and 50 ms on a quiet host, and the backlog was 3.1 million, not 4.6.
