@@ -1,7 +1,9 @@
 # Open failures at 5d204d1
 
-**Simulation.** `bin/simulate 0 60000` failed seeds 37048 and 55738. In 55738, a read got `NOT_FOUND` for a file that the model has.
-All of these seeds passed at 7a8d3ed, but any change of the code or the workload changes what a seed does.
+**Simulation.** `bin/simulate 0 60000` failed seeds 37048 and 55738. In both, the last reads got `NOT_FOUND` for a file that had just been listed.
+The checker is probably at fault. Both have the profile `LAG_PAST_BOUND`, which ends right after those reads. `OutcomeResolver` takes a mutation with an unknown
+outcome for refused unless a partition has logged its result, and a partition may do that 250 ms after the commit. With two more simulated seconds at the end of
+`checkRecovery`, the reads were the same and both seeds passed. That changes the test, so it is not committed until someone else has checked it.
 
 **Membership.** In one run of `verify membership` on an idle machine, 1 of 154,942 calls was refused with `OVERLOADED` after 7.3 s, near the last change of members.
 It was an overwriting put. That workload now includes large batches, whose reservations are a suspect. The run was not repeated.
