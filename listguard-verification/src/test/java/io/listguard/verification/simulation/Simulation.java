@@ -172,6 +172,8 @@ final class Simulation {
   private void checkRecovery() {
     inspector.readBack();
     if (parameters.profile() == Parameters.Profile.LAG_PAST_BOUND) {
+      // OutcomeResolver sees a commit only once a partition has logged its result.
+      world.runFor(Duration.ofSeconds(2));
       return;
     }
     inspector.awaitAdoptions(adoptions);
