@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  * timestamp taken after the request arrived.
  *
  * <p>A large batch reserves its names before each attempt. Of its copies on several nodes, only the
- * oldest plans, and the others poll until its result is logged or its reservation ends.
+ * oldest plans, and the others poll until its result is logged or its reservation ends. A small
+ * mutation that meets a reserved name takes a shared reservation, so later batches cannot starve
+ * it.
  */
 final class MutationCall {
   private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(4);
@@ -62,7 +64,8 @@ final class MutationCall {
   private final SlotKey firstSlot;
   private final ByteString resultKey;
   private final long startNanos;
-  private final boolean needsReservation;
+  private final boolean isLargeBatch;
+  private boolean needsReservation;
   private int attemptCount;
   private boolean planAttempted;
   private boolean commitAttempted;
@@ -87,7 +90,8 @@ final class MutationCall {
     steps.forEach(step -> operands.addAll(step.getOperands()));
     firstSlot =
         new SlotKey(operands.get(0).handle().getDirectoryId(), operands.get(0).path().getName());
-    needsReservation = steps.size() > 1 && index.needsReservation(operands.size());
+    isLargeBatch = steps.size() > 1 && index.needsReservation(operands.size());
+    needsReservation = isLargeBatch;
     resultKey =
         Table.REQUEST
             .newKey()
@@ -104,15 +108,14 @@ final class MutationCall {
       newest = Math.max(newest, operand.handle().getResolvedTimestamp());
     }
     CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
+    CompletableFuture<Response> firstAttempt =
+        isLargeBatch
+            ? caughtUp
+                .thenCompose(unused -> index.takeTimestamp())
+                .thenCompose(this::attemptUnlessLogged)
+            : caughtUp.thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true));
     CompletableFuture<Response> logged =
-        needsReservation
-            ? retryConflicts(
-                    caughtUp
-                        .thenCompose(unused -> index.takeTimestamp())
-                        .thenCompose(this::attemptUnlessLogged))
-                .whenComplete((result, failure) -> releaseReservation())
-            : retryConflicts(
-                caughtUp.thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true)));
+        retryConflicts(firstAttempt).whenComplete((result, failure) -> releaseReservation());
     return logged.thenApply(
         result -> {
           if (result.hasFailure()) {
@@ -141,6 +144,7 @@ final class MutationCall {
                     + conflict.getMessage()
                     + "); retry later");
           }
+          needsReservation |= conflict.isNameReserved();
           CompletableFuture<Void> delay =
               attemptCount == 1
                   ? CompletableFuture.completedFuture(null)
@@ -203,7 +207,11 @@ final class MutationCall {
         .thenApply(
             slots -> {
               reservation =
-                  index.createReservation(slots, timestamp, getConflictTimeout().multipliedBy(2));
+                  index.createReservation(
+                      isLargeBatch ? Reservation.Mode.EXCLUSIVE : Reservation.Mode.SHARED,
+                      slots,
+                      timestamp,
+                      getConflictTimeout().multipliedBy(2));
               return reservation;
             });
   }

@@ -19,6 +19,11 @@ public final class ConflictException extends RuntimeException {
     this.conflict = conflict;
   }
 
+  /** Returns whether the cause is an exclusive {@link Reservation}. */
+  public boolean isNameReserved() {
+    return conflict.getReserved();
+  }
+
   Conflict getConflict() {
     return conflict;
   }

@@ -182,8 +182,9 @@ public final class Index {
    * Creates a reservation without sending it. A lower {@code timestamp} gives a higher priority.
    * Its leases are renewed for at most {@code maxDuration}.
    */
-  public Reservation createReservation(List<SlotKey> slots, long timestamp, Duration maxDuration) {
-    return new Reservation(partitions, layouts, slots, timestamp, maxDuration);
+  public Reservation createReservation(
+      Reservation.Mode mode, List<SlotKey> slots, long timestamp, Duration maxDuration) {
+    return new Reservation(partitions, layouts, mode, slots, timestamp, maxDuration);
   }
 
   public Transaction beginTransaction() {

@@ -25,6 +25,17 @@ import java.util.stream.LongStream;
 public final class Reservation {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
+  public enum Mode {
+    EXCLUSIVE,
+
+    /**
+     * For a small mutation that waits for an exclusive reservation. It stops only younger exclusive
+     * ones: if it stopped small mutations too, those would reserve in turn, and a busy name would
+     * stay limited to one write per poll.
+     */
+    SHARED
+  }
+
   /** The lease in one partition. A renewal also restores it after a change of the leader. */
   private final class PartitionLease {
     private final int partition;
@@ -86,6 +97,7 @@ public final class Reservation {
   private final PartitionClient partitions;
   private final LayoutCache layoutCache;
   private final TransactionId id;
+  private final Mode mode;
   private final List<SlotKey> slots;
   private final long deadlineNanos;
   private final Map<Long, Layout> layouts = new HashMap<>();
@@ -95,12 +107,14 @@ public final class Reservation {
   Reservation(
       PartitionClient partitions,
       LayoutCache layoutCache,
+      Mode mode,
       List<SlotKey> slots,
       long timestamp,
       Duration maxDuration) {
     this.scheduler = partitions.getScheduler();
     this.partitions = partitions;
     this.layoutCache = layoutCache;
+    this.mode = mode;
     this.slots = slots;
     this.deadlineNanos = scheduler.nanoTime() + maxDuration.toNanos();
     this.id =
@@ -155,7 +169,10 @@ public final class Reservation {
 
   private Reserve buildRequest(LongStream.Builder nameHashes) {
     var reserve =
-        Reserve.newBuilder().setReservationId(id).setCoordinatorNodeId(partitions.getNodeId());
+        Reserve.newBuilder()
+            .setReservationId(id)
+            .setCoordinatorNodeId(partitions.getNodeId())
+            .setShared(mode == Mode.SHARED);
     nameHashes.build().sorted().forEachOrdered(reserve::addNameHashes);
     return reserve.build();
   }

@@ -1,6 +1,7 @@
 package io.listguard.server.transaction;
 
 import com.google.common.hash.Hashing;
+import io.listguard.server.transaction.proto.Conflict;
 import io.listguard.server.transaction.proto.Reserve;
 import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.SlotUpdate;
@@ -26,12 +27,14 @@ final class ReservationTable {
 
   private static final class Lease {
     final long[] nameHashes;
+    final boolean shared;
     final int coordinatorId;
     final long deadlineNanos;
 
     Lease(Reserve reserve, long nowNanos) {
       nameHashes = new long[reserve.getNameHashesCount()];
       Arrays.setAll(nameHashes, reserve::getNameHashes);
+      shared = reserve.getShared();
       coordinatorId = reserve.getCoordinatorNodeId();
       deadlineNanos = nowNanos + LEASE_DURATION.toNanos();
     }
@@ -63,14 +66,17 @@ final class ReservationTable {
   /**
    * Starts or renews a lease, or throws a {@link ConflictException} if an older one has one of its
    * names. It also throws while one of them is locked, but then the lease starts, which stops new
-   * locks.
+   * locks. A shared lease is never refused.
    */
   void reserveNames(Reserve reserve, long nowNanos) {
     var lease = new Lease(reserve, nowNanos);
-    Collection<Lease> olderLeases = leases.headMap(reserve.getReservationId()).values();
-    if (!olderLeases.isEmpty()) {
-      for (long nameHash : lease.nameHashes) {
-        checkUnreserved(olderLeases, nameHash);
+    if (lease.shared) {
+      leases.put(reserve.getReservationId(), lease);
+      return;
+    }
+    for (Lease olderLease : leases.headMap(reserve.getReservationId()).values()) {
+      if (Arrays.stream(olderLease.nameHashes).anyMatch(lease::containsHash)) {
+        throw new ConflictException("A name has an older reservation");
       }
     }
     leases.put(reserve.getReservationId(), lease);
@@ -106,8 +112,12 @@ final class ReservationTable {
 
   private static void checkUnreserved(Collection<Lease> olderLeases, long nameHash) {
     for (Lease lease : olderLeases) {
-      if (lease.containsHash(nameHash)) {
-        throw new ConflictException("A name is reserved by a large batch");
+      if (!lease.shared && lease.containsHash(nameHash)) {
+        throw new ConflictException(
+            Conflict.newBuilder()
+                .setReason("A name is reserved by a large batch")
+                .setReserved(true)
+                .build());
       }
     }
   }

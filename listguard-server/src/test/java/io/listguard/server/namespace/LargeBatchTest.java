@@ -21,6 +21,7 @@ import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Periodic;
+import io.listguard.server.transaction.Reservation;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
@@ -136,6 +137,43 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
     world.await(batch);
     world.runFor(WRITE_INTERVAL.multipliedBy(2));
     assertThat(reservedWrite).isCompleted();
+  }
+
+  @Test
+  void consecutiveBatchesDoNotStarveAWrite() {
+    var firstBatch = send(1, createBatch("/b").build());
+    world.runFor(STEP_DURATION.dividedBy(2));
+    // These reserve after the write has arrived, while the first batch plans.
+    for (int count = 0; count < 50; count++) {
+      Periodic.ignoreResult(send(2, createBatch("/c").build()));
+    }
+    world.runFor(STEP_DURATION.dividedBy(2).plus(WRITE_INTERVAL));
+    var write = overwriteFile(0);
+
+    world.await(firstBatch);
+    world.runFor(WRITE_INTERVAL.multipliedBy(2));
+
+    assertThat(write).isCompleted();
+  }
+
+  @Test
+  void sharedReservationStopsOnlyALaterBatch() {
+    Reservation reservation =
+        index.createReservation(
+            Reservation.Mode.SHARED,
+            List.of(getSourceSlot(0)),
+            world.await(index.takeTimestamp()),
+            Duration.ofMinutes(1));
+    world.await(reservation.reserveSlots());
+    var batch = send(1, createBatch("/b").build());
+
+    world.await(overwriteFile(0));
+    world.runFor(STEP_DURATION.multipliedBy(3));
+    assertThat(plannedMoveCount).isZero();
+
+    reservation.releaseSlots();
+    world.await(batch);
+    assertMovedInOneAttempt();
   }
 
   @Test
