@@ -15,6 +15,7 @@ import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreView;
+import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.Index;
@@ -36,10 +37,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant, the observation rule: the store is read between T and a later timestamp T1, and its
  * answer counts for a name only if the name's slot held nothing at any time from T to T1, and its
- * directory was not moved or deleted. A name whose slot was empty at T and written later existed at
- * T if and only if the first write adopted it, because a mutation adopts what the store has before
- * it changes a name. If the directory was imported by T1, those writes alone decide, because its
- * backing prefix may by then hold the files of another directory.
+ * directory still exists at T1. A renamed directory keeps its backing prefix, which is held until
+ * its import. A name whose slot was empty at T and written later existed at T if and only if the
+ * first write adopted it, because a mutation adopts what the store has before it changes a name. If
+ * the directory was imported by T1, those writes alone decide, because its backing prefix may by
+ * then hold the files of another directory.
  */
 final class MergedReader {
   static final int NO_WINDOW = 0;
@@ -273,26 +275,40 @@ final class MergedReader {
         IndexedDirectory directory, @Nullable String name) {
       return index
           .takeTimestamp()
-          .thenCompose(later -> checkUnmoved(directory, later).thenApply(unused -> later))
+          .thenCompose(later -> checkNotDeleted(directory, later).thenApply(unused -> later))
           .thenCompose(
               later ->
                   index.getDirectories().getFirstWrites(directory.getId(), name, timestamp, later));
     }
 
-    private CompletableFuture<Void> checkUnmoved(IndexedDirectory directory, long later) {
+    private CompletableFuture<Void> checkNotDeleted(IndexedDirectory directory, long later) {
       return namespace
           .getPaths()
           .locate(directory.path(), later)
+          .thenCompose(
+              current ->
+                  current instanceof Location.Directory found
+                          && found.directory().getId() == directory.getId()
+                      ? CompletableFuture.completedFuture(true)
+                      : isReachable(directory.getId(), later))
           .thenAccept(
-              current -> {
-                if (!(current instanceof Location.Directory found
-                    && found.directory().getId() == directory.getId()
-                    && found.directory().pathToken() == directory.pathToken())) {
+              exists -> {
+                if (!exists) {
                   throw new RequestException(
                       ErrorCode.SNAPSHOT_EXPIRED,
-                      "Directory " + directory.path() + " was renamed or deleted while listed");
+                      "Directory "
+                          + directory.path()
+                          + " was deleted, or is being renamed, while listed");
                 }
               });
+    }
+
+    /** Also returns false if the directory or an ancestor is renamed during this call. */
+    private CompletableFuture<Boolean> isReachable(long directoryId, long later) {
+      return Futures.recover(
+          namespace.getPaths().findDirectory(directoryId, later).thenApply(Optional::isPresent),
+          ConflictException.class,
+          conflict -> CompletableFuture.completedFuture(false));
     }
 
     /** An adoption does not change the path's prefix, so one answer serves all its locations. */

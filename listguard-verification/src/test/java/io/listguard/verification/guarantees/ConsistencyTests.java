@@ -124,6 +124,21 @@ abstract class ConsistencyTests extends ClusterTestBase {
   }
 
   @Test
+  void g6MergedListingKeepsItsSnapshotThroughARename() throws IOException {
+    putExistingObjects("a", "b", "d/e", "d/f/g", "d/h");
+    ListOptions options = ListOptions.RECURSIVE.withPageSize(2);
+    String token = client.listPage(toPath(""), options).getContinuationToken();
+
+    renamePath("d", "z");
+    deletePath("z/e");
+    putFiles("d/new", "z/f/new");
+
+    assertThat(client.list(toPath(""), options.withContinuationToken(token)).stream())
+        .extracting(ListingEntry::toKey)
+        .containsExactly("d/", "d/e", "d/f/", "d/f/g", "d/h");
+  }
+
+  @Test
   void g6MergedListingFailsIfItsSnapshotCannotBeKept() throws IOException {
     putExistingObjects("a", "b", "d/e");
     ListOptions options = ListOptions.RECURSIVE.withPageSize(2);
