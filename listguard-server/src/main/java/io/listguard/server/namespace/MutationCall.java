@@ -48,6 +48,12 @@ final class MutationCall {
   /** Half of what a client adds to its timeout, so that it gets a refusal in time. */
   private static final Duration CONFLICT_TIMEOUT_PER_OPERAND = Duration.ofNanos(250_000);
 
+  /**
+   * A refusal ends a reservation, and the client's retry would get the lowest priority. So a
+   * waiting mutation uses most of the client's default timeout of 9 s.
+   */
+  private static final Duration RESERVATION_TIMEOUT_EXTENSION = Duration.ofSeconds(3);
+
   /** Each poll of a waiting batch sends a hash of every name. */
   private static final Duration MAX_DELAY_PER_OPERAND = Duration.ofNanos(5_000);
 
@@ -134,8 +140,12 @@ final class MutationCall {
         attempt,
         ConflictException.class,
         conflict -> {
+          Duration timeout =
+              needsReservation
+                  ? getConflictTimeout().plus(RESERVATION_TIMEOUT_EXTENSION)
+                  : getConflictTimeout();
           if (++attemptCount >= MIN_ATTEMPT_COUNT
-              && scheduler.nanoTime() - startNanos > getConflictTimeout().toNanos()) {
+              && scheduler.nanoTime() - startNanos > timeout.toNanos()) {
             throw new RequestException(
                 ErrorCode.OVERLOADED,
                 "Contention on "

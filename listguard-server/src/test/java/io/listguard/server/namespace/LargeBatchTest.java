@@ -157,6 +157,16 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
   }
 
   @Test
+  void reservedWriteWaitsPastTheConflictTimeout() {
+    stepDuration = Duration.ofSeconds(6);
+    var batch = startPlanning(createBatch("/b"));
+
+    world.await(overwriteFile(0));
+
+    assertThat(batch).isCompleted();
+  }
+
+  @Test
   void sharedReservationStopsOnlyALaterBatch() {
     Reservation reservation =
         index.createReservation(
