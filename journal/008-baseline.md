@@ -30,3 +30,9 @@ for convergence: by default, work under `_temporary` is delayed for 15 minutes.
 **A second run**, at 0df8511, asked for 5,000 creates/s and 1,000 listings/s for 160 s while a fault test and the simulation filled the
 same machine. It committed three directories of 100,000 files under readers, deleted one, checked 168,486 listings with no violation,
 and converged in 479 s. It was overloaded: it reached 3,967 creates/s, dropped 217,875 calls, and listing p99 was 1.7 to 5.1 s.
+
+## Against 68ce7d5
+
+docs/performance.md has three alternating short runs. The baseline was closer than its first figures suggest, because those came from a shared machine and a generator without a fixed heap.
+At 5,000 listings/s it meets the latency limits, and misses only by 293 to 507 dropped calls. Judged by latency alone, the highest rate of the median run went from 5,000 to 15,000, in steps of 5,000.
+The preload is 1.8 to 2.6 times as fast, and a create's p99 at 5,000 listings/s is a seventh. The comparison includes the changes to the simulator, the generator and the nodes' default heaps.

@@ -55,3 +55,21 @@ all small requests to that peer, which may explain the low runs.
 with it, and 49, 96 and 98 ms without. Builds ran beside the first. That shows neither a gain nor a loss.
 
 On five nodes, a run of 30 s per rate with 1.7 million files had a p99 of 110, 140 and 264 ms at 5,000, 10,000 and 20,000 listings/s. It dropped no call.
+
+## The second night and the second `full` run, at 68ce7d5
+
+The open questions were whether the night's p99 steps up again after a kill, and whether batching brings five nodes under 100 ms. The machines were as many as before.
+
+| night | first | second |
+| --- | --- | --- |
+| p99 by tenths, ms | 77, 100, 62, 70, 71, 135, 176, 197, 159, 236 | 90, 52, 87, 57, 64, 213, 76, 79, 89, 89 |
+| dropped arrivals | 315,174 | 2,374 |
+| slowest create | 11.3 s | 6.2 s |
+
+Batching, entry 111's pacing and entry 021's store changed together, so the gain belongs to none alone. **The ratio of 1.0 flatters the run.** Its first sample had a p99 of 1.2 s.
+The median of the samples' p99 was 67 ms in the first tenth, 51 in the second and 92 in the last, so a smaller step remains. Idle connections are not its cause: they send no pings.
+Memory rose by 0.15 GiB from minute 6 to the middle, and by 0.17 GiB from there to the 96th sample.
+
+**Five nodes still miss 100 ms.** At 5,000 listings/s the median fell from 30 to 21 ms and the dropped calls from 7,999 to 23, but the p99 stayed at 134 ms.
+At 10,000 the generators' p99 ranged from 130 to 399 ms, on hosts with up to 58% steal time. The index machines were only about 30% idle although the index took 44 to 52% of their cores;
+the tunnel and the kernel took the rest. Without machines on a real network, we cannot separate the product's share of this miss from the tunnel's.
