@@ -26,3 +26,6 @@ The bypass is kept, because a full lane would refuse the split that relieves it.
 
 In the last run, the 10,000 simultaneous Spark tasks still had a call time out after 50 s, with
 `OVERLOADED` as its last failure. A refused attempt is planned again from the start, and hedging adds attempts.
+
+At 68ce7d5 those tasks pass. But a new directory that is offered 50,000 creates/s at once still loses 1.0 to 1.7 s of arrivals, in three runs on 32 vCPUs.
+No collector pause exceeded 67 ms, and the JVMs had run that rate for 30 s, so we suspect the same two-phase commits. It has not been traced.
