@@ -54,7 +54,7 @@ deleted files had reached their natural keys, against 100% with the wait. So the
 | ae68186 | up to 51% | 795 ms | over 1% dropped | Entry 111's pacing. Another benchmark of ours ran meanwhile, and may have shared the host. |
 | 5d204d1 | up to 10% | 309 ms | 475 ms | The store's batched writes (entry 021). |
 
-Three more runs were stopped before their warm-up: two for their hosts' steal time, and one to change the store. docs/performance.md has all complete runs of 5d204d1.
+Three more runs were stopped before their warm-up: two for their hosts' steal time, and one to change the store.
 
 **Not testable.** The scheduler's `SIS_UTIL` feature shortens the search for an idle CPU as load rises, which could explain the idle quarter of a saturated machine.
 These machines' kernel refuses changes to it.
@@ -63,3 +63,8 @@ These machines' kernel refuses changes to it.
 
 **Unexplained.** First listings of 100,000 files at 5,000/s had a p99 of 42 to 49 ms in an earlier series, and 390 ms in the one quiet run of ae68186.
 The index took less CPU for each, so we suspect the generator's collector. The builds have not been alternated.
+
+## The final series
+
+At 5d204d1 the three runs had a p99 of 309, 34 and 21 ms for small first listings, and kill gaps of 3.3, 1.9 and 1.1 s. docs/performance.md now has the runs of 68ce7d5.
+No commit between the two changed this workload's path, so the difference is the host's.
