@@ -67,4 +67,4 @@ The index took less CPU for each, so we suspect the generator's collector. The b
 ## The final series
 
 At 5d204d1 the three runs had a p99 of 309, 34 and 21 ms for small first listings, and kill gaps of 3.3, 1.9 and 1.1 s. docs/performance.md now has the runs of 68ce7d5.
-No commit between the two changed this workload's path, so the difference is the host's.
+No commit between the two changed this workload's path, so the difference is presumably the host's.
