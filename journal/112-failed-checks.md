@@ -21,7 +21,7 @@ on cold JVMs. Ten large batches with its name began while it waited, and they ov
 Under continuous overlapping batches, 138 of 4,801 puts were refused without it and none with it. Their p99 fell from 7.5 s to at most 0.8 s (entry 095).
 The first regression test also passed without the fix, because its later batches were still being parsed when the first one ended.
 
-## `verify membership` at 229309f: two more causes
+## `verify membership` at 229309f: three more causes
 
 The next run shared its 8 cores with a build, at a load average of 42. Eight of 132,868 calls failed, and none was wrong.
 
@@ -34,3 +34,8 @@ or retried with the lowest priority. A mutation with a reservation now waits for
 "outcome unknown" and no longer "not applied". Taking the priority from the request id was not built, because a client chooses that id.
 
 At 68ce7d5, three of three runs had no failed call, in 166,694, 149,263 and 153,577 operations. None of them ran beside a build. A machine that is starved enough will still fail calls.
+
+**A removed node's reservations outlived it.** We first attributed every refusal to the queue, and the three passing runs hid that mistake. In the failed run, node 0 stopped at the end of its removal,
+and no batch succeeded for the next 10 s, which failed four calls. Only a member could be reported down, so a removed node's leases were left to expire, after the client's timeout.
+That is inferred from the logs' times and the code; it was not reproduced. A node that the topology marks as removed is now down too. An unknown node still is not, because it may have just been added.
+`ReplicationIT` checks both. One run of `verify membership` with the fix had no failed call in 140,195 operations, but its slowest call took 8.2 s of the 9 allowed.

@@ -22,6 +22,7 @@ import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaChecksums;
@@ -284,9 +285,18 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return context.peers().getAddresses();
   }
 
-  /** Returns whether {@code nodeId} is a member that has not answered its last ping. */
+  /**
+   * Returns whether {@code nodeId} has not answered its last ping, or was removed. An unknown node
+   * may have just been added, so it is not down.
+   */
   public boolean isNodeDown(int nodeId) {
-    return !context.peers().isReachable(nodeId) && getPeerAddresses().containsKey(nodeId);
+    return !context.peers().isReachable(nodeId)
+        && (getPeerAddresses().containsKey(nodeId) || isRemoved(nodeId));
+  }
+
+  private boolean isRemoved(int nodeId) {
+    return context.topology().get().getNodesList().stream()
+        .anyMatch(node -> node.getId() == nodeId && node.getState() == NodeRecord.State.REMOVED);
   }
 
   /** Returns the smoothed round-trip time of pings to {@code nodeId}, up to 10 ms. */

@@ -110,6 +110,7 @@ final class ReplicaProcess {
       case "roles" ->
           completedFuture(
               host.getStatus().stream().map(status -> status.role().name()).collect(joining(" ")));
+      case "is-down" -> completedFuture(String.valueOf(host.isNodeDown(id)));
       case "term" -> completedFuture(String.valueOf(host.getStatus().get(id).term()));
       case "wait-reason" -> completedFuture(host.getStatus().get(id).waitReason());
       case "leader" -> completedFuture(String.valueOf(host.findLeader(id).orElse(-1)));

@@ -134,6 +134,9 @@ final class ReplicationIT {
       cluster.killNodes(1);
       cluster.awaitReply("remove 1");
       cluster.awaitReply("remove 0");
+      // Otherwise the locks and reservations of a removed coordinator would last until they expire.
+      assertThat(cluster.sendRequest(2, "is-down 1")).isEqualTo("true");
+      assertThat(cluster.sendRequest(2, "is-down 5")).isEqualTo("false");
       AWAIT.untilAsserted(
           () ->
               assertThat(cluster.getDataDirectory(0)).isDirectoryNotContaining("glob:**/group-*"));
