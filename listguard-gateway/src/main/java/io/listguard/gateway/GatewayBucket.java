@@ -168,15 +168,20 @@ final class GatewayBucket implements S3Backend {
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(String key) {
-    return deleteObjects(List.of(key)).thenCompose(results -> results.get(0));
+  public CompletableFuture<Void> deleteObject(DeleteTarget target) {
+    return deleteObjects(List.of(target)).thenCompose(results -> results.get(0));
   }
 
   @Override
-  public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(List<String> keys) {
+  public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
+      List<DeleteTarget> targets) {
+    if (targets.stream().anyMatch(target -> target.expectedEtag() != null)) {
+      throw new S3Exception(S3Exception.Code.NOT_IMPLEMENTED, "A delete supports no condition");
+    }
     var deletion = new ObjectDeletion(client, scheduler, /* keptDepth= */ 0);
     List<CompletableFuture<Void>> results = new ArrayList<>();
-    for (String key : keys) {
+    for (DeleteTarget target : targets) {
+      String key = target.key();
       DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;
       results.add(
           isPath(key)

@@ -7,10 +7,12 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Backend.WriteCondition;
 import io.listguard.s3api.S3Exception;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +89,7 @@ class EmptyParentsTest {
   @Test
   void requestsForAMissingKeyKeepAnEmptyDirectory() {
     namespace.paths.remove("/a/b/file");
-    scheduler.await(bucket.deleteObjects(List.of("a/b/file", "a/b/x/y", "a/b/z/")));
+    scheduler.await(deleteObjects("a/b/file", "a/b/x/y", "a/b/z/"));
     assertFailure(renameFile(), S3Exception.Code.NO_SUCH_KEY);
     assertThat(namespace.paths).containsExactly("/a", "/a/b");
   }
@@ -122,7 +124,12 @@ class EmptyParentsTest {
   }
 
   private CompletableFuture<?> deleteFile(boolean bulk) {
-    return bulk ? bucket.deleteObjects(List.of("a/b/file")) : bucket.deleteObject("a/b/file");
+    return bulk ? deleteObjects("a/b/file") : bucket.deleteObject("a/b/file");
+  }
+
+  private CompletableFuture<?> deleteObjects(String... keys) {
+    return bucket.deleteObjects(
+        Stream.of(keys).map(key -> new S3Backend.DeleteTarget(key, null)).toList());
   }
 
   private CompletableFuture<Void> renameFile() {

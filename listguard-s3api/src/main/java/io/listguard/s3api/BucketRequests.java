@@ -148,14 +148,21 @@ final class BucketRequests {
             });
   }
 
+  private static S3Backend.DeleteTarget parseDeleteTarget(XmlElement object) {
+    String etag = object.findText("ETag");
+    return new S3Backend.DeleteTarget(
+        object.getText("Key"), etag == null ? null : RequestHead.unquoteEtag(etag));
+  }
+
   CompletableFuture<S3Response> deleteObjects(XmlElement document) {
-    List<String> keys =
-        document.getChildren("Object").map(object -> object.getText("Key")).toList();
+    List<S3Backend.DeleteTarget> targets =
+        document.getChildren("Object").map(BucketRequests::parseDeleteTarget).toList();
+    List<String> keys = targets.stream().map(S3Backend.DeleteTarget::key).toList();
     if (keys.isEmpty() || keys.size() > ObjectStore.MAX_KEYS_PER_REQUEST) {
       throw new S3Exception(
           S3Exception.Code.MALFORMED_X_M_L, "Expected 1 to 1000 keys, not " + keys.size());
     }
-    for (String condition : List.of("ETag", "LastModifiedTime", "Size", "VersionId")) {
+    for (String condition : List.of("LastModifiedTime", "Size", "VersionId")) {
       if (document.getChildren("Object").anyMatch(object -> object.findText(condition) != null)) {
         throw new S3Exception(
             S3Exception.Code.NOT_IMPLEMENTED, "DeleteObjects does not support " + condition);
@@ -163,7 +170,7 @@ final class BucketRequests {
     }
     boolean quiet = Boolean.parseBoolean(document.findText("Quiet"));
     return backend
-        .deleteObjects(keys)
+        .deleteObjects(targets)
         .thenCompose(
             results ->
                 Futures.mapAll(

@@ -59,6 +59,7 @@ final class Exchange {
   CompletableFuture<S3Response> finish() {
     decoder.finish();
     return Futures.call(() -> backend.intercept(operation, request.key(), this::execute))
+        .thenApply(response -> AttributeHeaders.confirmEncryption(request.headers(), response))
         .whenComplete(
             (response, failure) -> {
               // A request without a response may still be running.
@@ -98,7 +99,8 @@ final class Exchange {
                   });
       case COPY, COPY_PART -> objects.copyObject(request, operation == S3Operation.COPY_PART);
       case RENAME -> objects.renameObject(request);
-      case DELETE -> backend.deleteObject(request.key()).thenApply(unused -> new S3Response(204));
+      case DELETE ->
+          backend.deleteObject(request.getDeleteTarget()).thenApply(unused -> new S3Response(204));
       case DELETE_OBJECTS -> bucket.deleteObjects(parseDocument());
       case CREATE_UPLOAD -> objects.createUpload(request);
       case COMPLETE_UPLOAD -> objects.completeUpload(request, parseDocument());

@@ -2,7 +2,6 @@ package io.listguard.s3api;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
-import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadedPart;
@@ -35,22 +34,12 @@ final class ObjectRequests {
               var response = new S3Response(!modified ? 304 : range == null ? 200 : 206);
               response.range = range == null ? new ByteRange(0, object.size()) : range;
               response.source = modified && !headOnly ? reader : null;
-              ObjectMetadata metadata = reader.getHead().metadata();
               response
                   .headers
                   .set("etag", S3Response.quoteEtag(object.etag()))
                   .set("last-modified", DateFormatter.format(Date.from(object.lastModified())))
-                  .set("accept-ranges", "bytes")
-                  .set(
-                      "content-type",
-                      metadata.contentType().isEmpty()
-                          ? "binary/octet-stream"
-                          : metadata.contentType());
-              metadata
-                  .userMetadata()
-                  .forEach(
-                      (name, value) ->
-                          response.headers.set(RequestHead.METADATA_PREFIX + name, value));
+                  .set("accept-ranges", "bytes");
+              AttributeHeaders.formatResponse(reader.getHead().metadata(), response.headers);
               if (range != null) {
                 response.headers.set(
                     "content-range",
@@ -65,11 +54,17 @@ final class ObjectRequests {
             });
   }
 
-  /** Tags are not stored, but the AWS CLI reads the source's tags before a multipart copy. */
   CompletableFuture<S3Response> getTags(RequestHead request) {
     return backend
         .openReader(request.key(), /* headOnly= */ true)
-        .thenApply(unused -> new XmlBuilder("Tagging").add("TagSet", "").toResponse(200));
+        .thenApply(
+            reader ->
+                ObjectTags.formatResponse(
+                    reader
+                        .getHead()
+                        .metadata()
+                        .headers()
+                        .getOrDefault(AttributeHeaders.TAGGING, "")));
   }
 
   /** Throws if If-Match or If-Unmodified-Since fails, and returns false for "not modified". */
@@ -127,12 +122,13 @@ final class ObjectRequests {
                     S3Exception.Code.INVALID_REQUEST,
                     "The copy source is larger than " + ObjectStore.MAX_REQUEST_BYTES + " bytes");
               }
-              boolean keepsMetadata =
-                  !part && !request.headers().contains("x-amz-metadata-directive", "REPLACE", true);
-              return (keepsMetadata
-                      ? backend.openWriter(
-                          request.key(), reader.getHead().metadata(), request.getWriteCondition())
-                      : openWriter(request))
+              return (part
+                      ? openWriter(request)
+                      : backend.openWriter(
+                          request.key(),
+                          AttributeHeaders.parseCopyRequest(
+                              request.headers(), reader.getHead().metadata()),
+                          request.getWriteCondition()))
                   .thenCompose(writer -> range.copy(reader, writer));
             })
         .thenApply(

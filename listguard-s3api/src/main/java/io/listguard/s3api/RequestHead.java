@@ -1,6 +1,5 @@
 package io.listguard.s3api;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.listguard.objectstore.MultipartUpload;
@@ -13,7 +12,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -25,9 +23,6 @@ record RequestHead(
     String key,
     SortedMap<String, String> parameters,
     HttpHeaders headers) {
-  static final String METADATA_PREFIX = "x-amz-meta-";
-  private static final int MAX_METADATA_BYTES = 4096;
-
   /** Throws IllegalArgumentException or {@link S3Exception} for a malformed target. */
   static RequestHead parse(HttpRequest request) {
     var target =
@@ -105,10 +100,9 @@ record RequestHead(
           method + " with the parameters " + parameters.keySet() + " is not supported");
     }
     // Ignoring a condition would change an object that the caller meant to protect.
-    if ((operation == S3Operation.DELETE && headers.contains("if-match"))
-        || (operation == S3Operation.RENAME
-            && headers.names().stream()
-                .anyMatch(name -> name.matches("(?i)x-amz-rename-source-if-.*|if-.*-since")))) {
+    if ((operation == S3Operation.RENAME
+        && headers.names().stream()
+            .anyMatch(name -> name.matches("(?i)x-amz-rename-source-if-.*|if-.*-since")))) {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED, operation + " does not support this condition");
     }
@@ -149,20 +143,10 @@ record RequestHead(
   }
 
   ObjectMetadata getMetadata() {
-    Map<String, String> userMetadata = new TreeMap<>();
-    int byteCount = 0;
-    for (Map.Entry<String, String> header : headers) {
-      String name = Ascii.toLowerCase(header.getKey());
-      if (name.startsWith(METADATA_PREFIX)) {
-        userMetadata.put(name.substring(METADATA_PREFIX.length()), header.getValue());
-        byteCount += name.length() - METADATA_PREFIX.length() + header.getValue().length();
-      }
-    }
-    if (byteCount > MAX_METADATA_BYTES) {
-      throw new S3Exception(
-          S3Exception.Code.METADATA_TOO_LARGE,
-          "User metadata exceeds " + MAX_METADATA_BYTES + " bytes");
-    }
-    return new ObjectMetadata(headers.get("content-type", ""), userMetadata);
+    return AttributeHeaders.parseRequest(headers);
+  }
+
+  S3Backend.DeleteTarget getDeleteTarget() {
+    return new S3Backend.DeleteTarget(key, getWriteCondition().expectedEtag());
   }
 }

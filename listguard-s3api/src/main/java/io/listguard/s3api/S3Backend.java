@@ -45,6 +45,9 @@ public interface S3Backend {
     public static final WriteCondition NONE = new WriteCondition(null, false);
   }
 
+  /** A key to delete, on the condition that its object has {@code expectedEtag}, or any for "*". */
+  record DeleteTarget(String key, @Nullable String expectedEtag) {}
+
   /** Returns the clock against which signatures expire. */
   Instant getTime();
 
@@ -62,13 +65,18 @@ public interface S3Backend {
 
   CompletableFuture<ListPage> listObjects(ListRequest request);
 
-  /** Succeeds for an absent key. */
-  CompletableFuture<Void> deleteObject(String key);
+  /** Succeeds for an absent key if the target has no condition. */
+  CompletableFuture<Void> deleteObject(DeleteTarget target);
 
-  /** Returns the result of each key, in order, or a failure of the whole request. */
-  default CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(List<String> keys) {
+  default CompletableFuture<Void> deleteObject(String key) {
+    return deleteObject(new DeleteTarget(key, null));
+  }
+
+  /** Returns the result of each target, in order, or a failure of the whole request. */
+  default CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
+      List<DeleteTarget> targets) {
     return CompletableFuture.completedFuture(
-        keys.stream().map(key -> Futures.call(() -> deleteObject(key))).toList());
+        targets.stream().map(target -> Futures.call(() -> deleteObject(target))).toList());
   }
 
   CompletableFuture<Void> renameObject(String sourceKey, String key, WriteCondition condition);

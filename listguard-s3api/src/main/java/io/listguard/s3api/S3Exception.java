@@ -18,6 +18,7 @@ public final class S3Exception extends RuntimeException {
     INVALID_PART_ORDER(400),
     INVALID_RANGE(416),
     INVALID_REQUEST(400),
+    INVALID_TAG(400),
     KEY_TOO_LONG_ERROR(400),
     MALFORMED_X_M_L(400),
     METADATA_TOO_LARGE(400),

@@ -177,7 +177,9 @@ final class SimulatedBucket implements S3Backend {
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(String key) {
+  public CompletableFuture<Void> deleteObject(DeleteTarget target) {
+    rejectCondition(new WriteCondition(target.expectedEtag(), false));
+    String key = target.key();
     faults.failAtRate(faults.getBehavior().deleteFailureRate());
     return router
         .writeKey(KeyWrite.newBuilder().setKey(ByteString.copyFromUtf8(key)), false)
