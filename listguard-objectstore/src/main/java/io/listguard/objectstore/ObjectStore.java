@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * #MAX_DEADLINE_DISTANCE} ahead, and is rounded down to a second. The store rejects a request that
  * arrives later, however long the sender was paused, because the signature depends on {@code
  * deadline} and not on the sender's clock. A request that arrived in time may take effect later.
+ * Stores check the deadline when the headers arrive, so it does not bound a request with a body: a
+ * PUT with content, a part, a batch delete or a completion.
+ *
+ * <p>A store may honor, ignore or refuse the condition of a write or a delete. A false condition
+ * fails with {@code PRECONDITION_FAILED}, and a refused one with {@code UNSUPPORTED}.
  */
 public interface ObjectStore extends AutoCloseable {
   int MAX_KEY_BYTES = 1024;
@@ -43,7 +48,16 @@ public interface ObjectStore extends AutoCloseable {
    * is not changed, and its bytes must not change until the future completes.
    */
   CompletableFuture<String> putObject(
-      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline);
+      String key,
+      ByteBuffer content,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode);
+
+  default CompletableFuture<String> putObject(
+      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline) {
+    return putObject(key, content, metadata, deadline, WriteMode.REPLACE);
+  }
 
   /**
    * Reads one version of an object from {@code offset} until {@code destination} is full or the
@@ -72,10 +86,28 @@ public interface ObjectStore extends AutoCloseable {
    * {@link #MAX_REQUEST_BYTES}, and with {@code metadata}. Returns the ETag of the copy.
    */
   CompletableFuture<String> copyObject(
-      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline);
+      CopySource source,
+      String key,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode);
+
+  default CompletableFuture<String> copyObject(
+      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline) {
+    return copyObject(source, key, metadata, deadline, WriteMode.REPLACE);
+  }
+
+  /**
+   * Deletes an object, on the condition that it has {@code expectedEtag} if that is not null. An
+   * absent key is a success, but some stores treat it as a false condition.
+   */
+  CompletableFuture<Void> deleteObject(
+      String key, @Nullable Instant deadline, @Nullable String expectedEtag);
 
   /** Deletes an object. Succeeds for an absent key. */
-  CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline);
+  default CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline) {
+    return deleteObject(key, deadline, null);
+  }
 
   /**
    * Deletes each key separately and returns the keys that failed, in request order. If the future
@@ -107,7 +139,12 @@ public interface ObjectStore extends AutoCloseable {
    * completion that took effect may fail with {@code NO_SUCH_UPLOAD}.
    */
   CompletableFuture<String> completeUpload(
-      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline);
+      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline, WriteMode mode);
+
+  default CompletableFuture<String> completeUpload(
+      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline) {
+    return completeUpload(upload, parts, deadline, WriteMode.REPLACE);
+  }
 
   /** Discards an upload and its parts. Succeeds if it has ended already; deletes no object. */
   CompletableFuture<Void> abortUpload(MultipartUpload upload, @Nullable Instant deadline);

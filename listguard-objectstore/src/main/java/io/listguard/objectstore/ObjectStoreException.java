@@ -1,6 +1,8 @@
 package io.listguard.objectstore;
 
 import io.listguard.common.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A failed store request. Every kind but {@link Kind#OUTCOME_UNKNOWN} means "not applied". */
@@ -13,7 +15,7 @@ public final class ObjectStoreException extends RuntimeException {
     NOT_FOUND,
     /** 404 for a multipart upload, which was completed or aborted. */
     NO_SUCH_UPLOAD,
-    /** 412: the version that the store chose has another ETag. */
+    /** 412: the version that the store chose has another ETag, or the key is not absent. */
     PRECONDITION_FAILED,
     /** 416: the offset is at or beyond the end of the object. */
     INVALID_RANGE,
@@ -25,6 +27,8 @@ public final class ObjectStoreException extends RuntimeException {
     UNAVAILABLE,
     /** A mutation got a server error or no answer. It may have been applied, or may be later. */
     OUTCOME_UNKNOWN,
+    /** 501, or a 400 that may be due to the condition of a mutation. */
+    UNSUPPORTED,
     /** A refusal that a retry cannot fix, such as wrong credentials or a missing bucket. */
     REJECTED
   }
@@ -44,6 +48,17 @@ public final class ObjectStoreException extends RuntimeException {
   /** Returns whether {@code failure}, possibly wrapped by a future, is of {@code kind}. */
   public static boolean hasKind(Throwable failure, Kind kind) {
     return Futures.unwrap(failure) instanceof ObjectStoreException e && e.kind == kind;
+  }
+
+  /** Handles failures of one {@code kind} and propagates the others. */
+  public static <T> CompletableFuture<T> recover(
+      CompletableFuture<T> future,
+      Kind kind,
+      Function<ObjectStoreException, CompletableFuture<T>> handler) {
+    return Futures.recover(
+        future,
+        ObjectStoreException.class,
+        failure -> failure.kind == kind ? handler.apply(failure) : future);
   }
 
   public Kind getKind() {

@@ -34,8 +34,12 @@ public final class RetryingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> putObject(
-      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline) {
-    return retryRequest(() -> store.putObject(key, content, metadata, deadline));
+      String key,
+      ByteBuffer content,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
+    return retryRequest(() -> store.putObject(key, content, metadata, deadline, mode));
   }
 
   @Override
@@ -62,13 +66,18 @@ public final class RetryingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> copyObject(
-      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline) {
-    return retryRequest(() -> store.copyObject(source, key, metadata, deadline));
+      CopySource source,
+      String key,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
+    return retryRequest(() -> store.copyObject(source, key, metadata, deadline, mode));
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline) {
-    return retryRequest(() -> store.deleteObject(key, deadline));
+  public CompletableFuture<Void> deleteObject(
+      String key, @Nullable Instant deadline, @Nullable String expectedEtag) {
+    return retryRequest(() -> store.deleteObject(key, deadline, expectedEtag));
   }
 
   @Override
@@ -102,8 +111,11 @@ public final class RetryingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> completeUpload(
-      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline) {
-    return retryRequest(() -> store.completeUpload(upload, parts, deadline));
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      @Nullable Instant deadline,
+      WriteMode mode) {
+    return retryRequest(() -> store.completeUpload(upload, parts, deadline, mode));
   }
 
   @Override

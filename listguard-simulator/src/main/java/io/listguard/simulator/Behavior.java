@@ -20,7 +20,10 @@ record Behavior(
     double lostReplyRate,
     double lateRequestRate,
     double deleteFailureRate,
-    Duration lateRequestDelay) {
+    Duration lateRequestDelay,
+    double slowBodyRate,
+    Duration slowBodyDelay,
+    ConditionMode conditions) {
 
   static Behavior parse(Settings settings) {
     return new Behavior(
@@ -39,6 +42,9 @@ record Behavior(
         settings.get(SimulatorSettings.LOST_REPLY_RATE),
         settings.get(SimulatorSettings.LATE_REQUEST_RATE),
         settings.get(SimulatorSettings.DELETE_FAILURE_RATE),
-        settings.get(SimulatorSettings.LATE_REQUEST_DELAY));
+        settings.get(SimulatorSettings.LATE_REQUEST_DELAY),
+        settings.get(SimulatorSettings.SLOW_BODY_RATE),
+        settings.get(SimulatorSettings.SLOW_BODY_DELAY),
+        settings.get(SimulatorSettings.CONDITIONS));
   }
 }

@@ -43,10 +43,10 @@ final class FaultInjector {
   }
 
   <T> CompletableFuture<T> run(
-      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+      S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     requestCounts.computeIfAbsent(operation, unused -> new LongAdder()).increment();
     Behavior current = behavior;
-    CompletableFuture<T> result = Futures.call(() -> applyFaults(current, key, request));
+    CompletableFuture<T> result = Futures.call(() -> applyFaults(current, key, hasBody, request));
     long meanNanos = current.latency().toNanos();
     return meanNanos == 0
         ? result
@@ -56,19 +56,17 @@ final class FaultInjector {
   }
 
   private <T> CompletableFuture<T> applyFaults(
-      Behavior current, String key, Supplier<CompletableFuture<T>> request) {
+      Behavior current, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     if (draw(current.throttleRate())
         || (current.prefixRateLimit() > 0 && countInPrefix(key) > current.prefixRateLimit())) {
       throw new S3Exception(S3Exception.Code.SLOW_DOWN, "Reduce the request rate");
     }
     failAtRate(current.errorRate());
     if (draw(current.lateRequestRate())) {
-      Duration delay =
-          Duration.ofNanos(
-              scheduler.getRandom().nextLong(current.lateRequestDelay().toNanos() + 1));
-      scheduler.schedule(
-          delay, () -> Futures.addCallback(Futures.call(request), unused -> {}, unused -> {}));
-      throw new S3Exception(S3Exception.Code.NO_RESPONSE, "Simulated late request");
+      return applyLate(current.lateRequestDelay(), request);
+    }
+    if (hasBody && draw(current.slowBodyRate())) {
+      return applyLate(current.slowBodyDelay(), request);
     }
     return !draw(current.lostReplyRate())
         ? request.get()
@@ -78,6 +76,15 @@ final class FaultInjector {
                 (value, failure) -> {
                   throw new S3Exception(S3Exception.Code.NO_RESPONSE, "Simulated lost reply");
                 });
+  }
+
+  private <T> CompletableFuture<T> applyLate(
+      Duration maxDelay, Supplier<CompletableFuture<T>> request) {
+    Duration delay = Duration.ofNanos(scheduler.getRandom().nextLong(maxDelay.toNanos() + 1));
+    scheduler.schedule(
+        delay, () -> Futures.addCallback(Futures.call(request), unused -> {}, unused -> {}));
+    return CompletableFuture.failedFuture(
+        new S3Exception(S3Exception.Code.NO_RESPONSE, "Simulated late request"));
   }
 
   void failAtRate(double rate) {

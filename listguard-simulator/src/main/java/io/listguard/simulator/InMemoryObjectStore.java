@@ -16,6 +16,7 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
+import io.listguard.objectstore.WriteMode;
 import io.listguard.s3api.ByteRange;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Backend.WriteCondition;
@@ -74,6 +75,15 @@ public final class InMemoryObjectStore implements ObjectStore {
       String key,
       @Nullable Instant deadline,
       Supplier<CompletableFuture<T>> request) {
+    return send(operation, key, deadline, SimulatedBucket.requiresBody(operation), request);
+  }
+
+  private <T> CompletableFuture<T> send(
+      S3Operation operation,
+      String key,
+      @Nullable Instant deadline,
+      boolean hasBody,
+      Supplier<CompletableFuture<T>> request) {
     CompletableFuture<T> result =
         awaitTransit()
             .thenCompose(
@@ -85,7 +95,7 @@ public final class InMemoryObjectStore implements ObjectStore {
                     throw new ObjectStoreException(
                         Kind.EXPIRED, operation + " " + key + " arrived after " + deadline);
                   }
-                  return bucket.intercept(operation, key, request);
+                  return bucket.intercept(operation, key, hasBody, request);
                 });
     return Futures.recover(
             result,
@@ -103,6 +113,7 @@ public final class InMemoryObjectStore implements ObjectStore {
       case NO_SUCH_UPLOAD -> Kind.NO_SUCH_UPLOAD;
       case PRECONDITION_FAILED -> Kind.PRECONDITION_FAILED;
       case INVALID_RANGE -> Kind.INVALID_RANGE;
+      case NOT_IMPLEMENTED -> Kind.UNSUPPORTED;
       case SLOW_DOWN -> Kind.THROTTLED;
       case INTERNAL_ERROR, NO_RESPONSE ->
           operation.isMutation() ? Kind.OUTCOME_UNKNOWN : Kind.UNAVAILABLE;
@@ -133,6 +144,10 @@ public final class InMemoryObjectStore implements ObjectStore {
     return new ByteRange(offset, Math.min(length, size - offset));
   }
 
+  private static WriteCondition toCondition(WriteMode mode) {
+    return new WriteCondition(null, mode == WriteMode.CREATE);
+  }
+
   private static CompletableFuture<String> writeContent(
       S3Backend.ObjectWriter writer, ByteString content) {
     return writer.write(content.asReadOnlyByteBuffer()).thenCompose(unused -> writer.commit());
@@ -140,15 +155,20 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> putObject(
-      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline) {
+      String key,
+      ByteBuffer content,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     ByteString copy = ByteString.copyFrom(content.duplicate());
     return send(
         S3Operation.PUT,
         key,
         deadline,
+        !copy.isEmpty(),
         () ->
             bucket
-                .openWriter(key, metadata, WriteCondition.NONE)
+                .openWriter(key, metadata, toCondition(mode))
                 .thenCompose(writer -> writeContent(writer, copy)));
   }
 
@@ -209,7 +229,11 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> copyObject(
-      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline) {
+      CopySource source,
+      String key,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     return send(
         S3Operation.COPY,
         key,
@@ -219,7 +243,7 @@ public final class InMemoryObjectStore implements ObjectStore {
                 .thenCompose(
                     reader ->
                         bucket
-                            .openWriter(key, metadata, WriteCondition.NONE)
+                            .openWriter(key, metadata, toCondition(mode))
                             .thenCompose(
                                 writer ->
                                     new ByteRange(0, reader.getHead().summary().size())
@@ -227,8 +251,13 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline) {
-    return send(S3Operation.DELETE, key, deadline, () -> bucket.deleteObject(key));
+  public CompletableFuture<Void> deleteObject(
+      String key, @Nullable Instant deadline, @Nullable String expectedEtag) {
+    return send(
+        S3Operation.DELETE,
+        key,
+        deadline,
+        () -> bucket.deleteObject(new S3Backend.DeleteTarget(key, expectedEtag)));
   }
 
   @Override
@@ -300,12 +329,15 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> completeUpload(
-      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline) {
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     return send(
         S3Operation.COMPLETE_UPLOAD,
         upload.key(),
         deadline,
-        () -> bucket.completeUpload(upload, parts, WriteCondition.NONE));
+        () -> bucket.completeUpload(upload, parts, toCondition(mode)));
   }
 
   @Override

@@ -159,7 +159,10 @@ final class Shard {
   private void writeKey(KeyWrite write, boolean consistent, ShardResponse.Builder response) {
     ByteString key = write.getKey();
     KeyHistory history = storage.getHistory(key);
-    if (write.hasStartMillis() && getNewest(history).getWriteMillis() > write.getStartMillis()) {
+    response.setConditionFailed(!isConditionTrue(write, history));
+    if (response.getConditionFailed()
+        || (write.hasStartMillis()
+            && getNewest(history).getWriteMillis() > write.getStartMillis())) {
       router.deleteChunks(write.getObject().getChunksList());
       return;
     }
@@ -182,6 +185,18 @@ final class Shard {
     if (settleMillis > now && (history.getVersionsCount() > 0 || !write.hasObject())) {
       scheduleCleanup(key, settleMillis);
     }
+  }
+
+  private boolean isConditionTrue(KeyWrite write, KeyHistory history) {
+    if (!write.getExpectAbsent() && !write.hasExpectedEtag()) {
+      return true;
+    }
+    StoredObject current =
+        chooseObject(write.getKey(), history, true, KeyVersion::getReadSettleMillis);
+    return current == null
+        ? write.getExpectAbsent()
+        : !write.getExpectAbsent()
+            && List.of("*", current.getEtag()).contains(write.getExpectedEtag());
   }
 
   /** The keys that settle in one second share a timer. */

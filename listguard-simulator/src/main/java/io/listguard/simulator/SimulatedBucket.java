@@ -57,12 +57,23 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public <T> CompletableFuture<T> intercept(
       S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+    return intercept(operation, key, requiresBody(operation), request);
+  }
+
+  <T> CompletableFuture<T> intercept(
+      S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     if (operation == S3Operation.DELETE_OBJECTS) {
       // A thousand writes would hold up the other connections of the network thread.
       return CompletableFuture.completedFuture(request)
-          .thenComposeAsync(deletes -> faults.run(operation, key, deletes), scheduler);
+          .thenComposeAsync(deletes -> faults.run(operation, key, hasBody, deletes), scheduler);
     }
-    return faults.run(operation, key, request);
+    return faults.run(operation, key, hasBody, request);
+  }
+
+  static boolean requiresBody(S3Operation operation) {
+    return operation == S3Operation.DELETE_OBJECTS
+        || operation == S3Operation.UPLOAD_PART
+        || operation == S3Operation.COMPLETE_UPLOAD;
   }
 
   private void logAccess(S3Operation operation, String key, int resultCount) {
@@ -89,20 +100,30 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public CompletableFuture<ObjectWriter> openWriter(
       String key, ObjectMetadata metadata, WriteCondition condition) {
-    rejectCondition(condition);
+    KeyWrite.Builder write = createWrite(key, condition);
     return CompletableFuture.completedFuture(
         new ContentWriter(
             router,
             scheduler,
             MAX_INLINE_BYTES,
-            object -> publishObject(key, addMetadata(object, metadata), KeyWrite.newBuilder())));
+            object -> publishObject(write, addMetadata(object, metadata))));
   }
 
-  private static void rejectCondition(WriteCondition condition) {
-    if (!condition.equals(WriteCondition.NONE)) {
-      throw new S3Exception(
-          S3Exception.Code.NOT_IMPLEMENTED, "The simulated store has no conditional writes");
+  private KeyWrite.Builder createWrite(String key, WriteCondition condition) {
+    var write = KeyWrite.newBuilder().setKey(ByteString.copyFromUtf8(key));
+    ConditionMode mode = faults.getBehavior().conditions();
+    if (condition.equals(WriteCondition.NONE) || mode == ConditionMode.IGNORE) {
+      return write;
     }
+    if (mode == ConditionMode.REFUSE) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED,
+          "The simulated store refuses conditional writes and deletes; see simulator.conditions");
+    }
+    if (condition.expectedEtag() != null) {
+      write.setExpectedEtag(condition.expectedEtag());
+    }
+    return write.setExpectAbsent(condition.expectAbsent());
   }
 
   private static StoredObject.Builder addMetadata(
@@ -113,15 +134,21 @@ final class SimulatedBucket implements S3Backend {
   }
 
   private CompletableFuture<ShardResponse> publishObject(
-      String key, StoredObject.Builder object, KeyWrite.Builder write) {
-    write
-        .setKey(ByteString.copyFromUtf8(key))
-        .setObject(object.setLastModifiedSeconds(getTime().getEpochSecond()));
+      KeyWrite.Builder write, StoredObject.Builder object) {
+    return applyWrite(write.setObject(object.setLastModifiedSeconds(getTime().getEpochSecond())));
+  }
+
+  private CompletableFuture<ShardResponse> applyWrite(KeyWrite.Builder write) {
+    String key = write.getKey().toStringUtf8();
     return router
         .writeKey(write, false)
         .thenApply(
             response -> {
-              logAccess(S3Operation.PUT, key, 0);
+              if (response.getConditionFailed()) {
+                throw new S3Exception(
+                    S3Exception.Code.PRECONDITION_FAILED, "The condition on " + key + " is false");
+              }
+              logAccess(write.hasObject() ? S3Operation.PUT : S3Operation.DELETE, key, 0);
               return response;
             });
   }
@@ -178,12 +205,10 @@ final class SimulatedBucket implements S3Backend {
 
   @Override
   public CompletableFuture<Void> deleteObject(DeleteTarget target) {
-    rejectCondition(new WriteCondition(target.expectedEtag(), false));
-    String key = target.key();
+    KeyWrite.Builder write =
+        createWrite(target.key(), new WriteCondition(target.expectedEtag(), false));
     faults.failAtRate(faults.getBehavior().deleteFailureRate());
-    return router
-        .writeKey(KeyWrite.newBuilder().setKey(ByteString.copyFromUtf8(key)), false)
-        .thenRun(() -> logAccess(S3Operation.DELETE, key, 0));
+    return applyWrite(write).thenRun(() -> {});
   }
 
   @Override
@@ -208,17 +233,12 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public CompletableFuture<String> completeUpload(
       MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition) {
-    rejectCondition(condition);
+    KeyWrite.Builder write =
+        createWrite(upload.key(), condition)
+            .setStartMillis(MultipartUploads.getStartMillis(upload));
     return uploads
         .complete(upload, parts)
-        .thenCompose(
-            object ->
-                publishObject(
-                        upload.key(),
-                        object,
-                        KeyWrite.newBuilder()
-                            .setStartMillis(MultipartUploads.getStartMillis(upload)))
-                    .thenApply(unused -> object.getEtag()));
+        .thenCompose(object -> publishObject(write, object).thenApply(unused -> object.getEtag()));
   }
 
   @Override

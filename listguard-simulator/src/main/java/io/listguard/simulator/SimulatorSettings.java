@@ -96,6 +96,18 @@ public final class SimulatorSettings {
       Setting.ofDuration(
           "simulator.late-request-delay", "20s", "The longest delay of a late request.");
 
+  public static final Setting<Double> SLOW_BODY_RATE =
+      declareRate(
+          "slow-body",
+          "get no response and take effect up to `simulator.slow-body-delay` later, drawn for each request with a body");
+  public static final Setting<Duration> SLOW_BODY_DELAY =
+      Setting.ofDuration("simulator.slow-body-delay", "10m", "The longest delay of a slow body.");
+  public static final Setting<ConditionMode> CONDITIONS =
+      Setting.ofEnum(
+          "simulator.conditions",
+          ConditionMode.IGNORE,
+          "What the store does with If-Match and If-None-Match on a write or a delete.");
+
   public static final List<Setting<?>> BEHAVIOR =
       List.of(
           LAG_MODE,
@@ -112,7 +124,10 @@ public final class SimulatorSettings {
           LOST_REPLY_RATE,
           LATE_REQUEST_RATE,
           DELETE_FAILURE_RATE,
-          LATE_REQUEST_DELAY);
+          LATE_REQUEST_DELAY,
+          SLOW_BODY_RATE,
+          SLOW_BODY_DELAY,
+          CONDITIONS);
 
   public static final List<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()

@@ -84,15 +84,28 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
     String error = describeBody();
     Kind kind =
         switch (status) {
-          case 400 -> error.startsWith("RequestTimeout") ? Kind.UNAVAILABLE : Kind.REJECTED;
+          case 304, 400 -> classifyBadRequest(error);
           case 403 -> classifyDenial(error);
           case 404 -> classifyAbsence(error);
+          case 409 ->
+              error.startsWith("ConditionalRequestConflict") ? Kind.UNAVAILABLE : Kind.REJECTED;
           case 412 -> Kind.PRECONDITION_FAILED;
           case 416 -> Kind.INVALID_RANGE;
           case 429, 503 -> Kind.THROTTLED;
+          case 501 -> Kind.UNSUPPORTED;
           default -> status >= 300 && status < 500 ? Kind.REJECTED : getFaultKind();
         };
     return new ObjectStoreException(kind, "Store " + request + " failed: " + status + " " + error);
+  }
+
+  private Kind classifyBadRequest(String error) {
+    if (error.startsWith("RequestTimeout")) {
+      return Kind.UNAVAILABLE;
+    }
+    if (error.contains("ThrottlingException")) {
+      return Kind.THROTTLED; // From the key management service.
+    }
+    return request.isConditionalMutation() ? Kind.UNSUPPORTED : Kind.REJECTED;
   }
 
   private static Kind classifyDenial(String error) {

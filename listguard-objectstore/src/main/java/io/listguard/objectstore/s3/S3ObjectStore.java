@@ -22,6 +22,7 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
+import io.listguard.objectstore.WriteMode;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.InputStream;
@@ -57,9 +58,16 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> putObject(
-      String key, ByteBuffer content, ObjectMetadata metadata, @Nullable Instant deadline) {
+      String key,
+      ByteBuffer content,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     return sendContent(
-        createRequest(PUT, key, deadline).addHeaders(S3Format.toHeaders(metadata)), content);
+        createRequest(PUT, key, deadline)
+            .setWriteMode(mode)
+            .addHeaders(S3Format.toHeaders(metadata)),
+        content);
   }
 
   private CompletableFuture<String> sendContent(S3Request request, ByteBuffer content) {
@@ -126,9 +134,14 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> copyObject(
-      CopySource source, String key, ObjectMetadata metadata, @Nullable Instant deadline) {
+      CopySource source,
+      String key,
+      ObjectMetadata metadata,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     return sendCopy(
         createRequest(PUT, key, deadline)
+            .setWriteMode(mode)
             .addHeader("x-amz-metadata-directive", "REPLACE")
             .addHeaders(S3Format.toHeaders(metadata)),
         source);
@@ -143,15 +156,19 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteObject(String key, @Nullable Instant deadline) {
-    return sendDelete(createRequest(DELETE, key, deadline), Kind.NOT_FOUND);
+  public CompletableFuture<Void> deleteObject(
+      String key, @Nullable Instant deadline, @Nullable String expectedEtag) {
+    return sendDelete(
+        createRequest(DELETE, key, deadline)
+            .addHeader("if-match", S3Format.quoteEtag(expectedEtag)),
+        Kind.NOT_FOUND);
   }
 
   private CompletableFuture<Void> sendDelete(S3Request request, Kind absentKind) {
-    CompletableFuture<Void> result = sendForHeaders(request, headers -> headers).thenRun(() -> {});
-    return result.exceptionallyCompose(
-        failure ->
-            ObjectStoreException.hasKind(failure, absentKind) ? completedFuture(null) : result);
+    return ObjectStoreException.recover(
+        sendForHeaders(request, headers -> headers).thenRun(() -> {}),
+        absentKind,
+        absence -> completedFuture(null));
   }
 
   @Override
@@ -234,9 +251,14 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<String> completeUpload(
-      MultipartUpload upload, List<UploadedPart> parts, @Nullable Instant deadline) {
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      @Nullable Instant deadline,
+      WriteMode mode) {
     return sendForXml(
-        createUploadRequest(POST, upload, deadline).setBody(S3Format.formatCompletion(parts)),
+        createUploadRequest(POST, upload, deadline)
+            .setWriteMode(mode)
+            .setBody(S3Format.formatCompletion(parts)),
         S3Format::parseEtag);
   }
 

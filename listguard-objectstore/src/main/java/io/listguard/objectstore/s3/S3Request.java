@@ -1,6 +1,7 @@
 package io.listguard.objectstore.s3;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.objectstore.WriteMode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -55,6 +56,16 @@ final class S3Request {
   S3Request setBody(ByteBuffer content) {
     body = content.slice();
     return this;
+  }
+
+  @CanIgnoreReturnValue
+  S3Request setWriteMode(WriteMode mode) {
+    return addHeader("if-none-match", mode == WriteMode.CREATE ? "*" : null);
+  }
+
+  boolean isConditionalMutation() {
+    return isMutation()
+        && (headers.containsKey("if-match") || headers.containsKey("if-none-match"));
   }
 
   boolean isMutation() {

@@ -2,7 +2,6 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.Futures;
@@ -73,13 +72,13 @@ final class ClaimResolver {
   private final ReconcilerContext context;
   private final Schema schema;
   private final ClaimSender sender;
-  private final ObjectWriter writer;
+  private final UploadFence fence;
 
   ClaimResolver(ReconcilerContext context, ClaimSender sender, ObjectWriter writer) {
     this.context = context;
     this.schema = context.schema();
     this.sender = sender;
-    this.writer = writer;
+    this.fence = new UploadFence(context, writer);
   }
 
   /** Resolves those of the claim {@code rows} that have settled. */
@@ -91,6 +90,7 @@ final class ClaimResolver {
             now -> {
               Instant settledUpTo = now.minus(context.config().getSettleTime());
               List<SettledClaim> settled = new ArrayList<>();
+              List<StoredRow> unfencedRows = new ArrayList<>();
               for (StoredRow row : rows) {
                 Map<String, Claim> claims = ClaimRows.parseClaims(row);
                 if (claims.values().stream()
@@ -98,10 +98,15 @@ final class ClaimResolver {
                         claim ->
                             Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
                                 .isBefore(settledUpTo))) {
-                  claims.forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
+                  if (claims.values().stream().anyMatch(UploadFence::isRequired)) {
+                    unfencedRows.add(row);
+                  } else {
+                    claims.forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
+                  }
                 }
               }
-              return resolveSettled(settled);
+              return CompletableFuture.allOf(
+                  fence.fenceClaims(unfencedRows), resolveSettled(settled));
             });
   }
 
@@ -192,7 +197,7 @@ final class ClaimResolver {
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
     private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
-    private final List<SettledClaim> interruptedWrites = new ArrayList<>();
+
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
 
     Resolution(Optional<DirectoryView> view) {
@@ -225,7 +230,6 @@ final class ClaimResolver {
             }
           });
       return reportLagViolations()
-          .thenCompose(unused -> abortInterruptedUploads())
           .thenCompose(unused -> changes.commit())
           .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}))
           .thenRun(() -> {});
@@ -264,9 +268,7 @@ final class ClaimResolver {
       SettledClaim settled = finding.settled();
       Claim claim = settled.claim();
       String name = claim.getWrite().getName();
-      if (!claim.getAcknowledged()) {
-        interruptedWrites.add(settled);
-      } else if (finding.occupant() == Occupant.NONE) {
+      if (claim.getAcknowledged() && finding.occupant() == Occupant.NONE) {
         contradictedClaims.add(settled);
       }
       boolean current =
@@ -351,16 +353,6 @@ final class ClaimResolver {
                     + settled.key()
                     + "'");
       }
-    }
-
-    private CompletableFuture<Void> abortInterruptedUploads() {
-      if (interruptedWrites.isEmpty()) {
-        return completedFuture(null);
-      }
-      Set<String> keys = new HashSet<>(Lists.transform(interruptedWrites, SettledClaim::key));
-      return writer.abortUploads(
-          keys.stream().reduce(Strings::commonPrefix).orElseThrow(),
-          pending -> completedFuture(keys.contains(pending.upload().key())));
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
@@ -35,15 +36,12 @@ final class ClaimSender {
   private static final Duration MAX_WINDOW = ObjectStore.MAX_DEADLINE_DISTANCE.minusMinutes(1);
 
   /**
-   * Small files are copied in sequences that share a permit, which is also held during the claim's
-   * commit.
+   * Deletes and small copies are sent in sequences that share a permit, which is also held during
+   * the claim's commit.
    */
   private static final int MAX_SEQUENCE_LENGTH = 4;
 
   private static final long MAX_SMALL_FILE_BYTES = 1 << 20;
-
-  /** This many keys of a batch delete count as one request. */
-  private static final int DELETED_KEYS_PER_PERMIT = 16;
 
   /** What the claims of one row have in common. Their windows differ by less than a factor of 2. */
   private record BatchKey(String parentPrefix, boolean writing, int windowLog2) {}
@@ -107,18 +105,15 @@ final class ClaimSender {
   /** The deadline is chosen after the wait for permits, so that no request expires in a queue. */
   private CompletableFuture<List<ClaimedBatch>> startBatch(
       List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
-    boolean writing = groups.get(0).get(0).claim().hasWrite();
+
     List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
-    int permitCount =
-        writing
-            ? splitIntoSequences(attempts).size()
-            : 1 + attempts.size() / DELETED_KEYS_PER_PERMIT;
+    int permitCount = splitIntoSequences(attempts).size();
     var claims = new ChangeBatch(context.index(), precondition);
     var claimed = new CompletableFuture<List<ClaimedBatch>>();
     var results = new ChangeBatch(context.index());
     Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
         batch ->
-            (writing ? sendWrites(batch.attempts()) : sendDeletes(batch.attempts()))
+            sendAttempts(batch.attempts())
                 .thenAccept(sent -> recordResults(batch.row(), sent, results));
     Periodic.ignoreResult(
         limiter
@@ -157,6 +152,9 @@ final class ClaimSender {
                             .setDeadlineEpochSecond(deadline)
                             .setDueTimestamp(dueTimestamp)
                             .setAttemptCount(attempt.claim().getAttemptCount() + 1)
+                            .setFenced(
+                                attempt.claim().hasWrite()
+                                    && !writer.isCopiedInParts(attempt.source()))
                             .clearAcknowledged()))
             .toList();
     StoredRow row = createRow(attempts);
@@ -189,15 +187,21 @@ final class ClaimSender {
     }
   }
 
-  private static List<List<ClaimAttempt>> splitIntoSequences(List<ClaimAttempt> writes) {
+  /** A row can have more deletes than there are permits, and its sequences are then longer. */
+  private List<List<ClaimAttempt>> splitIntoSequences(List<ClaimAttempt> attempts) {
+    int length =
+        Math.max(
+            MAX_SEQUENCE_LENGTH,
+            IntMath.divide(
+                attempts.size(), context.config().maxStoreRequests(), RoundingMode.CEILING));
     return ChangeBatch.partitionByWeight(
-        writes,
-        write -> write.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : MAX_SEQUENCE_LENGTH,
-        MAX_SEQUENCE_LENGTH);
+        attempts,
+        attempt -> attempt.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : length,
+        length);
   }
 
   /** Returns {@code attempts} with the result of each in its claim. */
-  private CompletableFuture<List<ClaimAttempt>> sendWrites(List<ClaimAttempt> attempts) {
+  private CompletableFuture<List<ClaimAttempt>> sendAttempts(List<ClaimAttempt> attempts) {
     return Futures.mapAll(splitIntoSequences(attempts), this::sendSequence)
         .thenApply(sequences -> sequences.stream().flatMap(List::stream).toList());
   }
@@ -206,41 +210,25 @@ final class ClaimSender {
     List<ClaimAttempt> sent = new ArrayList<>();
     return Futures.repeatWhile(
             () ->
-                sendWrite(attempts.get(sent.size()))
+                sendAttempt(attempts.get(sent.size()))
                     .thenAccept(sent::add)
                     .thenApply(unused -> sent.size() < attempts.size()))
         .thenApply(unused -> sent);
   }
 
-  private CompletableFuture<ClaimAttempt> sendWrite(ClaimAttempt attempt) {
-    return Futures.call(() -> writer.writeObject(attempt))
+  private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt) {
+    return Futures.call(
+            () ->
+                attempt.claim().hasWrite()
+                    ? writer
+                        .writeObject(attempt)
+                        .thenApply(etag -> acknowledge(attempt).setEtag(etag))
+                    : writer.deleteObject(attempt).thenApply(unused -> acknowledge(attempt)))
         .handle(
-            (etag, failure) ->
+            (claim, failure) ->
                 failure == null
-                    ? attempt.withClaim(acknowledge(attempt).setEtag(etag))
+                    ? attempt.withClaim(claim)
                     : recordFailure(attempt, Futures.unwrap(failure)));
-  }
-
-  private CompletableFuture<List<ClaimAttempt>> sendDeletes(List<ClaimAttempt> attempts) {
-    Instant deadline = Instant.ofEpochSecond(attempts.get(0).claim().getDeadlineEpochSecond());
-    return writer
-        .deleteObjects(attempts.stream().map(ClaimAttempt::key).toList(), deadline)
-        .handleAsync(
-            (keyFailures, batchFailure) -> {
-              List<ClaimAttempt> sent = new ArrayList<>();
-              for (ClaimAttempt attempt : attempts) {
-                Throwable failure =
-                    batchFailure == null
-                        ? keyFailures.get(attempt.key())
-                        : Futures.unwrap(batchFailure);
-                sent.add(
-                    failure == null
-                        ? attempt.withClaim(acknowledge(attempt))
-                        : recordFailure(attempt, failure));
-              }
-              return sent;
-            },
-            context.scheduler());
   }
 
   private static Claim.Builder acknowledge(ClaimAttempt attempt) {
@@ -251,8 +239,9 @@ final class ClaimSender {
   private ClaimAttempt recordFailure(ClaimAttempt attempt, Throwable failure) {
     context.monitor().countEvent(ReconcilerMonitor.Event.FAILED_REQUEST);
     boolean temporary =
-        failure instanceof ObjectStoreException e
-            && (e.isTransient() || e.getKind() == ObjectStoreException.Kind.EXPIRED);
+        failure instanceof OccupiedKeyException
+            || (failure instanceof ObjectStoreException e
+                && (e.isTransient() || e.getKind() == ObjectStoreException.Kind.EXPIRED));
     if (!temporary && attempt.claim().getAttemptCount() > 1) {
       String action =
           attempt.claim().hasWrite()

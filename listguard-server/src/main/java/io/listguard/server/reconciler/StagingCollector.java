@@ -61,7 +61,7 @@ record StagingCollector(
     }
     List<String> keys = List.copyOf(likelyPartitions.keySet());
     return writer
-        .deleteObjects(keys, null)
+        .deleteObjects(keys)
         .thenComposeAsync(
             failures ->
                 context
@@ -184,6 +184,6 @@ record StagingCollector(
             unused ->
                 unowned.isEmpty()
                     ? completedFuture(null)
-                    : writer.deleteObjects(List.copyOf(unowned.values()), null).thenRun(() -> {}));
+                    : writer.deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
   }
 }

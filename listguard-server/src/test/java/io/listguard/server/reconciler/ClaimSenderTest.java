@@ -65,10 +65,8 @@ class ClaimSenderTest {
   }
 
   private void recordDeletes(Method method, Object[] arguments) {
-    if (method.getName().equals("deleteObjects")) {
-      for (Object key : (List<?>) arguments[0]) {
-        sentDeletes.add(new KeyDeadline((String) key, (Instant) arguments[1]));
-      }
+    if (method.getName().equals("deleteObject")) {
+      sentDeletes.add(new KeyDeadline((String) arguments[0], (Instant) arguments[1]));
     }
   }
 }

@@ -306,7 +306,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     List<String> writes = new ArrayList<>();
     fixture.bucket.setCallListener(
         (method, arguments) -> {
-          boolean isWrite = method.getName().matches("copyObject|deleteObjects");
+          boolean isWrite = method.getName().matches("copyObject|deleteObjects?");
           fixture.bucket.setDelayRate(isWrite ? 1 : 0);
           if (isWrite) {
             writes.add(method.getName());

@@ -6,6 +6,7 @@ import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
@@ -166,10 +167,15 @@ final class StoreRaces {
   void delaySwitch() {
     Gate copyReply = driver.gates.delayNext(new Message("copyObject", "", true));
     driver.runCalls(driver.generatePut(path));
-    // After an unacknowledged copy, this request is between the decision and its commit.
-    Gate uploadListing = driver.suspendCalls(new Message("listUploads", key, false));
+    // After an unacknowledged copy, a HEAD precedes the read of the slot that the decision uses.
+    Gate head = driver.suspendCalls(new Message("headObject", key, true));
+    Gate slotReply =
+        driver.gates.delayAll(
+            Message.ofKind(PartitionRequest.BodyCase.READ_SHARD).toReply()::equals);
+    head.releaseMessages();
+    driver.awaitMessages(slotReply);
     driver.runCalls(driver.generatePut(path));
-    uploadListing.releaseMessages();
+    slotReply.releaseMessages();
     driver.awaitRoundTrips();
     copyReply.releaseMessages();
   }

@@ -1,0 +1,80 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import io.listguard.common.Futures;
+import io.listguard.server.reconciler.proto.Claim;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Ends the multipart uploads of unacknowledged copies. A completion has a body, so its deadline
+ * does not bound it, but it fails once its upload has ended.
+ *
+ * <p>Invariant: such a claim is resolved only a settle time after its key was found to have no
+ * upload. That also covers a completion that took effect just before. An acknowledged completion
+ * has ended its upload, and the uploads of earlier attempts were fenced before it was sent.
+ */
+record UploadFence(ReconcilerContext context, ObjectWriter writer) {
+  static boolean isRequired(Claim claim) {
+    return claim.hasWrite() && !claim.getAcknowledged() && !claim.getFenced();
+  }
+
+  /** Aborts the uploads of the settled claim {@code rows}, and then moves their deadlines. */
+  CompletableFuture<Void> fenceClaims(List<StoredRow> rows) {
+    return Futures.runAll(
+        rows,
+        row ->
+            context
+                .directoryLimiter()
+                .run(() -> fenceRow(row))
+                .exceptionally(context.monitor()::reportFailure));
+  }
+
+  private CompletableFuture<Void> fenceRow(StoredRow row) {
+    Map<String, Claim> claims = ClaimRows.parseClaims(row);
+    return Futures.runAll(
+            Maps.filterValues(claims, UploadFence::isRequired).keySet(), this::abortUploads)
+        // StoreClock could return a reading from before the abort.
+        .thenCompose(unused -> context.store().readClock())
+        .thenComposeAsync(
+            now -> {
+              StoredRow fenced =
+                  ClaimRows.createRow(
+                      context.schema(),
+                      Maps.transformValues(claims, claim -> markFenced(claim, now)));
+              var changes = new ChangeBatch(context.index());
+              changes.add(
+                  row,
+                  transaction -> {
+                    row.requireUnchanged(transaction);
+                    fenced.put(transaction);
+                  });
+              return changes.commit();
+            },
+            context.scheduler());
+  }
+
+  /** Each key has its own listing, because MinIO lists uploads only for an exact key. */
+  private CompletableFuture<Void> abortUploads(String key) {
+    return context
+        .probe()
+        .limiter()
+        .run(
+            () ->
+                writer.abortUploads(
+                    key, pending -> completedFuture(pending.upload().key().equals(key))));
+  }
+
+  private Claim markFenced(Claim claim, Instant now) {
+    return claim.toBuilder()
+        .setFenced(true)
+        // The reading is rounded down.
+        .setDeadlineEpochSecond(now.getEpochSecond() + 1)
+        .setDueTimestamp(context.recorder().getDueTimestamp(context.config().getSettleTime()))
+        .build();
+  }
+}
