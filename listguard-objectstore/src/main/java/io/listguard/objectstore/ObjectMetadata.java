@@ -1,7 +1,10 @@
 package io.listguard.objectstore;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The headers stored with an object.
@@ -15,6 +18,48 @@ public record ObjectMetadata(
     String contentType, Map<String, String> userMetadata, Map<String, String> headers) {
   public static final ObjectMetadata EMPTY = new ObjectMetadata("", Map.of());
 
+  public static final String METADATA_PREFIX = "x-amz-meta-";
+
+  /** The tags, as a URL query. */
+  public static final String TAGGING = "x-amz-tagging";
+
+  public static final String STORAGE_CLASS = "x-amz-storage-class";
+  public static final String ENCRYPTION = "x-amz-server-side-encryption";
+
+  /** Amazon S3 never returns this attribute. */
+  public static final String ENCRYPTION_CONTEXT = ENCRYPTION + "-context";
+
+  public static final String LOCK_MODE = "x-amz-object-lock-mode";
+  public static final String LOCK_EXPIRY = "x-amz-object-lock-retain-until-date";
+  public static final String LEGAL_HOLD = "x-amz-object-lock-legal-hold";
+
+  /** The names in {@link #headers} that HEAD can return. */
+  public static final Set<String> HEAD_NAMES =
+      ImmutableSet.of(
+          "cache-control",
+          "content-disposition",
+          "content-encoding",
+          "content-language",
+          "expires",
+          "x-amz-website-redirect-location",
+          STORAGE_CLASS,
+          ENCRYPTION,
+          ENCRYPTION + "-aws-kms-key-id",
+          ENCRYPTION + "-bucket-key-enabled",
+          ENCRYPTION_CONTEXT,
+          LOCK_MODE,
+          LOCK_EXPIRY,
+          LEGAL_HOLD);
+
+  /** The names in {@link #headers} that hold the ACL. */
+  public static final Set<String> GRANT_NAMES =
+      ImmutableSet.of(
+          "x-amz-grant-full-control",
+          "x-amz-grant-read",
+          "x-amz-grant-read-acp",
+          "x-amz-grant-write",
+          "x-amz-grant-write-acp");
+
   public ObjectMetadata {
     userMetadata = ImmutableSortedMap.copyOf(userMetadata);
     headers = ImmutableSortedMap.copyOf(headers);
@@ -22,5 +67,15 @@ public record ObjectMetadata(
 
   public ObjectMetadata(String contentType, Map<String, String> userMetadata) {
     this(contentType, userMetadata, Map.of());
+  }
+
+  /**
+   * Returns these attributes with {@code changes} to {@link #headers}. An empty value removes one.
+   */
+  public ObjectMetadata withHeaders(Map<String, String> changes) {
+    Map<String, String> changed = new HashMap<>(headers);
+    changed.putAll(changes);
+    changed.values().removeIf(String::isEmpty);
+    return new ObjectMetadata(contentType, userMetadata, changed);
   }
 }

@@ -78,12 +78,19 @@ public interface ObjectStore extends AutoCloseable {
   /** Fails with {@code NOT_FOUND} for an absent key, and the store may cache that answer. */
   CompletableFuture<ObjectHead> headObject(String key);
 
+  /** Returns the tags as the value of {@link ObjectMetadata#TAGGING}, which is empty for none. */
+  CompletableFuture<String> readTags(String key);
+
+  /** Returns the ACL by {@link ObjectMetadata#GRANT_NAMES}, or nothing if it is the default one. */
+  CompletableFuture<Map<String, String>> readGrants(String key);
+
   /** Returns one page in UTF-8 byte order. A page is not a snapshot: each key lags separately. */
   CompletableFuture<ListPage> listObjects(ListRequest request);
 
   /**
    * Atomically creates or replaces {@code key} with one version of {@code source}, of at most
-   * {@link #MAX_REQUEST_BYTES}, and with {@code metadata}. Returns the ETag of the copy.
+   * {@link #MAX_REQUEST_BYTES}, and with {@code metadata}. Of the source's attributes only the tags
+   * are kept, if {@code metadata} has none. Returns the ETag of the copy.
    */
   CompletableFuture<String> copyObject(
       CopySource source,

@@ -60,6 +60,16 @@ public final class RetryingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<String> readTags(String key) {
+    return retryRequest(() -> store.readTags(key));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readGrants(String key) {
+    return retryRequest(() -> store.readGrants(key));
+  }
+
+  @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
     return retryRequest(() -> store.listObjects(request));
   }

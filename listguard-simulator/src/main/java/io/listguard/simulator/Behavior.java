@@ -2,6 +2,7 @@ package io.listguard.simulator;
 
 import io.listguard.common.Settings;
 import java.time.Duration;
+import java.util.List;
 
 /** The parsed form of {@link SimulatorSettings#BEHAVIOR}. */
 record Behavior(
@@ -23,7 +24,9 @@ record Behavior(
     Duration lateRequestDelay,
     double slowBodyRate,
     Duration slowBodyDelay,
-    ConditionMode conditions) {
+    ConditionMode conditions,
+    List<String> droppedHeaders,
+    List<String> archiveClasses) {
 
   static Behavior parse(Settings settings) {
     return new Behavior(
@@ -45,6 +48,8 @@ record Behavior(
         settings.get(SimulatorSettings.LATE_REQUEST_DELAY),
         settings.get(SimulatorSettings.SLOW_BODY_RATE),
         settings.get(SimulatorSettings.SLOW_BODY_DELAY),
-        settings.get(SimulatorSettings.CONDITIONS));
+        settings.get(SimulatorSettings.CONDITIONS),
+        settings.get(SimulatorSettings.DROPPED_HEADERS),
+        settings.get(SimulatorSettings.ARCHIVE_CLASSES));
   }
 }

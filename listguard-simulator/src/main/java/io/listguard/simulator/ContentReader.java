@@ -27,7 +27,8 @@ record ContentReader(ShardRouter router, String key, StoredObject object)
   public ObjectHead getHead() {
     return new ObjectHead(
         summarize(key, object),
-        new ObjectMetadata(object.getContentType(), object.getUserMetadataMap()));
+        new ObjectMetadata(
+            object.getContentType(), object.getUserMetadataMap(), object.getHeadersMap()));
   }
 
   @Override

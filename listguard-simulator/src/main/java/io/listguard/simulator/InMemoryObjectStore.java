@@ -1,5 +1,8 @@
 package io.listguard.simulator;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -135,6 +138,19 @@ public final class InMemoryObjectStore implements ObjectStore {
             });
   }
 
+  private CompletableFuture<S3Backend.ObjectReader> openSource(CopySource source) {
+    return openVersion(source.key(), source.expectedEtag())
+        .thenApply(
+            reader -> {
+              Instant date = source.expectedLastModified();
+              if (date != null && !date.equals(reader.getHead().summary().lastModified())) {
+                throw new S3Exception(
+                    S3Exception.Code.PRECONDITION_FAILED, "The date is not " + date);
+              }
+              return reader;
+            });
+  }
+
   private static ByteRange selectRange(S3Backend.ObjectReader reader, long offset, long length) {
     long size = reader.getHead().summary().size();
     if (offset >= size) {
@@ -212,14 +228,52 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ObjectHead> headObject(String key) {
+    return readAttributes(S3Operation.HEAD, key)
+        .thenApply(
+            stored -> {
+              ObjectMetadata metadata = stored.metadata();
+              return new ObjectHead(
+                  stored.summary(),
+                  new ObjectMetadata(
+                      metadata.contentType(),
+                      metadata.userMetadata(),
+                      Maps.filterKeys(
+                          metadata.headers(),
+                          name ->
+                              ObjectMetadata.HEAD_NAMES.contains(name)
+                                  && !name.equals(ObjectMetadata.ENCRYPTION_CONTEXT))),
+                  Iterables.size(Splitter.on('&').omitEmptyStrings().split(getTags(stored))),
+                  0,
+                  Map.of());
+            });
+  }
+
+  private CompletableFuture<ObjectHead> readAttributes(S3Operation operation, String key) {
     return send(
-        S3Operation.HEAD,
+        operation,
         key,
         null,
         () ->
             bucket
                 .openReader(key, /* headOnly= */ true)
                 .thenApply(S3Backend.ObjectReader::getHead));
+  }
+
+  private static String getTags(ObjectHead stored) {
+    return stored.metadata().headers().getOrDefault(ObjectMetadata.TAGGING, "");
+  }
+
+  @Override
+  public CompletableFuture<String> readTags(String key) {
+    return readAttributes(S3Operation.GET_TAGS, key).thenApply(InMemoryObjectStore::getTags);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readGrants(String key) {
+    return readAttributes(S3Operation.GET, key)
+        .thenApply(
+            stored ->
+                Maps.filterKeys(stored.metadata().headers(), ObjectMetadata.GRANT_NAMES::contains));
   }
 
   @Override
@@ -239,11 +293,21 @@ public final class InMemoryObjectStore implements ObjectStore {
         key,
         deadline,
         () ->
-            openVersion(source.key(), source.expectedEtag())
+            openSource(source)
                 .thenCompose(
                     reader ->
                         bucket
-                            .openWriter(key, metadata, toCondition(mode))
+                            .openWriter(
+                                key,
+                                metadata.withHeaders(
+                                    Map.of(
+                                        ObjectMetadata.TAGGING,
+                                        metadata
+                                            .headers()
+                                            .getOrDefault(
+                                                ObjectMetadata.TAGGING,
+                                                getTags(reader.getHead())))),
+                                toCondition(mode))
                             .thenCompose(
                                 writer ->
                                     new ByteRange(0, reader.getHead().summary().size())
@@ -316,7 +380,7 @@ public final class InMemoryObjectStore implements ObjectStore {
             upload.key(),
             deadline,
             () ->
-                openVersion(source.key(), source.expectedEtag())
+                openSource(source)
                     .thenCompose(
                         reader ->
                             bucket

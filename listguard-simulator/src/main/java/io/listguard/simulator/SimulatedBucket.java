@@ -1,5 +1,6 @@
 package io.listguard.simulator;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
@@ -89,11 +90,17 @@ final class SimulatedBucket implements S3Backend {
             object -> {
               logAccess(
                   headOnly ? S3Operation.HEAD : S3Operation.GET, key, object.isPresent() ? 1 : 0);
-              return new ContentReader(
-                  router,
-                  key,
+              StoredObject found =
                   object.orElseThrow(
-                      () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key)));
+                      () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key));
+              String storageClass =
+                  found.getHeadersOrDefault(ObjectMetadata.STORAGE_CLASS, "STANDARD");
+              if (!headOnly && faults.getBehavior().archiveClasses().contains(storageClass)) {
+                throw new S3Exception(
+                    S3Exception.Code.INVALID_OBJECT_STATE,
+                    "The object " + key + " is archived in " + storageClass);
+              }
+              return new ContentReader(router, key, found);
             });
   }
 
@@ -126,11 +133,13 @@ final class SimulatedBucket implements S3Backend {
     return write.setExpectAbsent(condition.expectAbsent());
   }
 
-  private static StoredObject.Builder addMetadata(
-      StoredObject.Builder object, ObjectMetadata metadata) {
+  private StoredObject.Builder addMetadata(StoredObject.Builder object, ObjectMetadata metadata) {
     return object
         .setContentType(metadata.contentType())
-        .putAllUserMetadata(metadata.userMetadata());
+        .putAllUserMetadata(metadata.userMetadata())
+        .putAllHeaders(
+            Maps.filterKeys(
+                metadata.headers(), name -> !faults.getBehavior().droppedHeaders().contains(name)));
   }
 
   private CompletableFuture<ShardResponse> publishObject(

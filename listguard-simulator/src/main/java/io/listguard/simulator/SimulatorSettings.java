@@ -108,6 +108,19 @@ public final class SimulatorSettings {
           ConditionMode.IGNORE,
           "What the store does with If-Match and If-None-Match on a write or a delete.");
 
+  public static final Setting<List<String>> DROPPED_HEADERS =
+      new Setting<>(
+          "simulator.dropped-headers",
+          ValueType.STRING.toList(),
+          "",
+          "The attributes that a write loses without an error, such as `x-amz-tagging`.");
+  public static final Setting<List<String>> ARCHIVE_CLASSES =
+      new Setting<>(
+          "simulator.archive-classes",
+          ValueType.STRING.toList(),
+          "",
+          "The storage classes whose objects cannot be read or copied, such as `GLACIER`.");
+
   public static final List<Setting<?>> BEHAVIOR =
       List.of(
           LAG_MODE,
@@ -127,7 +140,9 @@ public final class SimulatorSettings {
           LATE_REQUEST_DELAY,
           SLOW_BODY_RATE,
           SLOW_BODY_DELAY,
-          CONDITIONS);
+          CONDITIONS,
+          DROPPED_HEADERS,
+          ARCHIVE_CLASSES);
 
   public static final List<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()

@@ -4,20 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.io.BaseEncoding;
 import com.google.common.xml.XmlEscapers;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.MultipartUpload;
-import io.listguard.objectstore.ObjectHead;
-import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -26,18 +21,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The headers and XML documents of the S3 protocol, on the client's side. */
 final class S3Format {
-  private static final String METADATA_PREFIX = "x-amz-meta-";
-  private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
   private static final CharMatcher XML_CHARACTERS =
       CharMatcher.inRange(' ', '\uFFFD').or(CharMatcher.anyOf("\t\n\r"));
-  private static final Pattern ENCODED_WORD =
-      Pattern.compile("(?i)=\\?UTF-8\\?B\\?((?:[a-z0-9+/]{2}[a-z0-9+/=]{2})*)\\?=");
 
   private S3Format() {}
 
@@ -47,51 +36,6 @@ final class S3Format {
 
   static String unquoteEtag(String etag) {
     return CharMatcher.is('"').trimFrom(etag);
-  }
-
-  static Map<String, String> toHeaders(ObjectMetadata metadata) {
-    Map<String, String> headers = new HashMap<>();
-    if (!metadata.contentType().isEmpty()) {
-      headers.put("content-type", encodeHeaderValue(metadata.contentType()));
-    }
-    metadata
-        .userMetadata()
-        .forEach(
-            (name, value) ->
-                headers.put(METADATA_PREFIX + Ascii.toLowerCase(name), encodeHeaderValue(value)));
-    return headers;
-  }
-
-  /** Uses RFC 2047 for a value that a header would not carry unchanged. */
-  private static String encodeHeaderValue(String value) {
-    return PRINTABLE_ASCII.matchesAllOf(value)
-            && value.equals(value.strip())
-            && !value.startsWith("=?")
-        ? value
-        : "=?UTF-8?B?" + BaseEncoding.base64().encode(value.getBytes(UTF_8)) + "?=";
-  }
-
-  private static String decodeHeaderValue(String value) {
-    Matcher word = ENCODED_WORD.matcher(value);
-    return word.matches() ? new String(BaseEncoding.base64().decode(word.group(1)), UTF_8) : value;
-  }
-
-  static ObjectHead parseHead(String key, HttpHeaders headers) {
-    Map<String, String> userMetadata = new HashMap<>();
-    for (Map.Entry<String, String> header : headers) {
-      String name = Ascii.toLowerCase(header.getKey());
-      if (name.startsWith(METADATA_PREFIX)) {
-        userMetadata.put(
-            name.substring(METADATA_PREFIX.length()), decodeHeaderValue(header.getValue()));
-      }
-    }
-    return new ObjectHead(
-        new ObjectSummary(
-            key,
-            Long.parseLong(headers.get("content-length")),
-            unquoteEtag(headers.get("etag")),
-            Instant.ofEpochMilli(headers.getTimeMillis("last-modified"))),
-        new ObjectMetadata(decodeHeaderValue(headers.get("content-type", "")), userMetadata));
   }
 
   /** Parses the body of a successful response, which can still be an error. */
@@ -138,13 +82,19 @@ final class S3Format {
                     new UploadPage.PendingUpload(
                         new MultipartUpload(
                             keyDecoder.apply(upload.getText("Key")), upload.getText("UploadId")),
-                        Instant.parse(upload.getText("Initiated"))))
+                        parseInitiated(upload)))
             .toList(),
         isLastPage(result)
             ? null
             : new MultipartUpload(
                 keyDecoder.apply(result.getText("NextKeyMarker")),
                 result.getText("NextUploadIdMarker")));
+  }
+
+  /** SeaweedFS omits the date. */
+  private static Instant parseInitiated(XmlElement upload) {
+    String date = upload.findText("Initiated");
+    return date == null ? Instant.EPOCH : Instant.parse(date);
   }
 
   private static boolean isLastPage(XmlElement result) {

@@ -23,11 +23,13 @@ import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.WriteMode;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +68,16 @@ public final class S3ObjectStore implements ObjectStore {
     return sendContent(
         createRequest(PUT, key, deadline)
             .setWriteMode(mode)
-            .addHeaders(S3Format.toHeaders(metadata)),
+            .addHeaders(AttributeFormat.toHeaders(metadata)),
         content);
   }
 
   private CompletableFuture<String> sendContent(S3Request request, ByteBuffer content) {
+    if (request.headers.containsKey(ObjectMetadata.LOCK_MODE)
+        || request.headers.containsKey(ObjectMetadata.LEGAL_HOLD)) {
+      // S3 locks an object only if its request has a digest.
+      request.addHeader("content-md5", RequestSigner.computeContentMd5(content));
+    }
     return sendForHeaders(
         request.setBody(content), headers -> S3Format.unquoteEtag(headers.get("etag")));
   }
@@ -111,7 +118,25 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectHead> headObject(String key) {
     return sendForHeaders(
-        createRequest(HEAD, key, null), headers -> S3Format.parseHead(key, headers));
+        createRequest(HEAD, key, null), headers -> AttributeFormat.parseHead(key, headers));
+  }
+
+  @Override
+  public CompletableFuture<String> readTags(String key) {
+    return ObjectStoreException.recover(
+        sendForXml(
+            createRequest(GET, key, null).addParameter("tagging", ""), AttributeFormat::parseTags),
+        Kind.UNSUPPORTED,
+        refusal -> completedFuture(""));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readGrants(String key) {
+    return ObjectStoreException.recover(
+        sendForXml(
+            createRequest(GET, key, null).addParameter("acl", ""), AttributeFormat::parseGrants),
+        Kind.UNSUPPORTED,
+        refusal -> completedFuture(Map.of()));
   }
 
   @Override
@@ -143,11 +168,23 @@ public final class S3ObjectStore implements ObjectStore {
         createRequest(PUT, key, deadline)
             .setWriteMode(mode)
             .addHeader("x-amz-metadata-directive", "REPLACE")
-            .addHeaders(S3Format.toHeaders(metadata)),
+            .addHeader(
+                "x-amz-tagging-directive",
+                metadata.headers().containsKey(ObjectMetadata.TAGGING) ? "REPLACE" : null)
+            .addHeaders(AttributeFormat.toHeaders(metadata)),
         source);
   }
 
   private CompletableFuture<String> sendCopy(S3Request request, CopySource source) {
+    Instant date = source.expectedLastModified();
+    if (date != null) {
+      request
+          .addHeader(
+              "x-amz-copy-source-if-modified-since",
+              DateFormatter.format(Date.from(date.minusSeconds(1))))
+          .addHeader(
+              "x-amz-copy-source-if-unmodified-since", DateFormatter.format(Date.from(date)));
+    }
     return sendForXml(
         request
             .addHeader("x-amz-copy-source", signer.encodePath(source.key()))
@@ -215,7 +252,7 @@ public final class S3ObjectStore implements ObjectStore {
     return sendForXml(
         createRequest(POST, key, deadline)
             .addParameter("uploads", "")
-            .addHeaders(S3Format.toHeaders(metadata)),
+            .addHeaders(AttributeFormat.toHeaders(metadata)),
         result -> new MultipartUpload(key, result.getText("UploadId")));
   }
 

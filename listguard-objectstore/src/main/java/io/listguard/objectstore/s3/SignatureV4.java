@@ -1,5 +1,6 @@
 package io.listguard.objectstore.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -39,7 +40,10 @@ public final class SignatureV4 {
     return query.toString();
   }
 
-  /** Returns the hash of the canonical request. {@code headers} has lower-case names. */
+  /**
+   * Returns the hash of the canonical request. {@code headers} has lower-case names, and one
+   * character for each byte of a value.
+   */
   public static String hashRequest(
       String method,
       String encodedPath,
@@ -52,7 +56,7 @@ public final class SignatureV4 {
         (name, value) ->
             canonical.add(name + ":" + CharMatcher.is(' ').trimAndCollapseFrom(value, ' ')));
     canonical.add("").add(String.join(";", headers.keySet())).add(payloadHash);
-    return Hashing.sha256().hashString(canonical.toString(), UTF_8).toString();
+    return Hashing.sha256().hashString(canonical.toString(), ISO_8859_1).toString();
   }
 
   /** Signs {@code content} with the key of {@code scope}, which is DATE/REGION/s3/aws4_request. */
