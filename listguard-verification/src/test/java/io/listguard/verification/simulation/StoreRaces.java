@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The races between the index, the reconciler and the store. */
 final class StoreRaces {
@@ -165,19 +166,24 @@ final class StoreRaces {
 
   /** A file is overwritten after a node has decided to switch it to its copy. */
   void delaySwitch() {
-    Gate copyReply = driver.gates.delayNext(new Message("copyObject", "", true));
+    driver.assignLeaders(1, 1);
     driver.runCalls(driver.generatePut(path));
-    // After an unacknowledged copy, a HEAD precedes the read of the slot that the decision uses.
-    Gate head = driver.suspendCalls(new Message("headObject", key, true));
-    Gate slotReply =
-        driver.gates.delayAll(
-            Message.ofKind(PartitionRequest.BodyCase.READ_SHARD).toReply()::equals);
-    head.releaseMessages();
-    driver.awaitMessages(slotReply);
+    driver.waitUntil(() -> driver.hasObject(key));
+    Gate verification = driver.suspendCalls(Message.ofListing(key).toReply());
+    // Gates delay only requests between nodes. The new leader must not resolve the claim first.
+    Gate takeover = driver.gates.delayAll(Message::isListing);
+    driver.movePartitions(2);
+    Set<Message> updates =
+        Set.of(
+            Message.ofKind(PartitionRequest.BodyCase.WRITE),
+            Message.ofKind(PartitionRequest.BodyCase.PREPARE));
+    Gate commit = driver.gates.delayAll(updates::contains);
+    verification.releaseMessages();
+    driver.awaitMessages(commit);
     driver.runCalls(driver.generatePut(path));
-    slotReply.releaseMessages();
+    commit.releaseMessages();
     driver.awaitRoundTrips();
-    copyReply.releaseMessages();
+    takeover.releaseMessages();
   }
 
   /** The store applies a DELETE's failed attempts after it has acknowledged a later one. */
