@@ -1,6 +1,9 @@
 package io.listguard.cli;
 
 import io.listguard.client.ListGuardClient;
+import io.listguard.common.ValueType;
+import io.listguard.protocol.wire.HiddenObject;
+import io.listguard.protocol.wire.HiddenObjects;
 import io.listguard.protocol.wire.OverlayRequest;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,5 +26,25 @@ final class ImportCommand extends BacklogCommand {
     var request = OverlayRequest.newBuilder().setStartImport(path).build();
     client.sendOverlay(request, REQUEST_TIMEOUT);
     awaitBacklog(client, output, timeout, backlog -> backlog.getImportCount() == 0);
+    HiddenObjects hidden =
+        client
+            .sendOverlay(
+                OverlayRequest.newBuilder().setGetHiddenObjects(path).build(), REQUEST_TIMEOUT)
+            .getHiddenObjects();
+    for (HiddenObject object : hidden.getObjectsList()) {
+      String line =
+          (object.getImported() ? "added" : "hidden " + ValueType.formatConstant(object.getKind()))
+              + " /"
+              + object.getKey();
+      if (json) {
+        System.err.println(line);
+      } else {
+        output.printLine(line);
+      }
+    }
+    if (hidden.getTruncated()) {
+      System.err.println(
+          "The list is incomplete. 'listguard fsck " + path + "' names the hidden objects.");
+    }
   }
 }

@@ -19,6 +19,7 @@ import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.protocol.wire.UnlistedDelete;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -284,9 +285,26 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
-   * Deletes an empty directory. Given any {@code childNames}, it fails with {@code
-   * PRECONDITION_FAILED} unless one of them was recently deleted or renamed away from it. The index
-   * remembers that for about a minute after the name's tombstone is pruned.
+   * Deletes a file or, if {@code path} ends in a slash, an empty directory with its marker, as S3's
+   * DeleteObject does. Returns false if it was absent. Either way no listing shows an earlier
+   * version again, even one that was written directly and that the store does not list yet.
+   */
+  public CompletableFuture<Boolean> deleteObjectAsync(String path) {
+    boolean marker = path.endsWith("/");
+    return Calls.start(
+        () ->
+            namespace.deleteIfExists(
+                marker
+                    ? Mutation.deleteMarker(path)
+                    : Mutation.of(new Batch().delete(path, DeleteMode.FILE)),
+                UnlistedDelete.newBuilder().setPath(path).setMarker(marker).build()));
+  }
+
+  /**
+   * Deletes an empty directory, unless another producer wrote a marker for it. Given any {@code
+   * childNames}, it fails with {@code PRECONDITION_FAILED} unless one of them was recently deleted
+   * or renamed away from it. The index remembers that for about a minute after the name's tombstone
+   * is pruned.
    */
   public CompletableFuture<Void> deleteEmptiedDirectoryAsync(
       String path, Collection<String> childNames) {

@@ -48,7 +48,17 @@ final class Mutation {
 
   static Mutation deleteEmptiedDirectory(String path, Collection<String> childNames) {
     Mutation mutation = of(new Batch().delete(path, DeleteMode.EMPTY_DIRECTORY));
-    mutation.request.getDeleteBuilder().addAllRemovedChildNames(childNames);
+    mutation
+        .request
+        .getDeleteBuilder()
+        .addAllRemovedChildNames(childNames)
+        .setMarkerPolicy(Delete.MarkerPolicy.NO_MARKER);
+    return mutation;
+  }
+
+  static Mutation deleteMarker(String path) {
+    Mutation mutation = of(new Batch().delete(path, DeleteMode.EMPTY_DIRECTORY));
+    mutation.request.getDeleteBuilder().setMarkerPolicy(Delete.MarkerPolicy.ANY_MARKER);
     return mutation;
   }
 

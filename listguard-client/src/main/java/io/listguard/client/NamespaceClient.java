@@ -13,10 +13,12 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.LookupRequest;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
+import io.listguard.protocol.wire.UnlistedDelete;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -107,6 +109,35 @@ final class NamespaceClient {
   CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
     return resolveAndApply(
         mutation, createParents, sender.createDeadline() + mutation.getProcessingTime().toNanos());
+  }
+
+  /**
+   * Applies {@code delete}, and returns false if {@code target} is absent. The store may have an
+   * object that it does not list yet, so the index must rule that out.
+   */
+  CompletableFuture<Boolean> deleteIfExists(Mutation delete, UnlistedDelete target) {
+    Supplier<CompletableFuture<Boolean>> attempt =
+        () ->
+            Calls.recover(
+                apply(delete, /* createParents= */ false).thenApply(unused -> true),
+                ErrorCode.NOT_FOUND,
+                () -> completedFuture(false));
+    return attempt
+        .get()
+        .thenCompose(
+            deleted ->
+                deleted
+                    ? completedFuture(true)
+                    : sender
+                        .send(
+                            Request.newBuilder()
+                                .setOverlay(OverlayRequest.newBuilder().setDeleteUnlisted(target)),
+                            RetryPolicy.forMutation(sender.createDeadline()))
+                        .thenCompose(
+                            reply ->
+                                reply.message().getOverlay().getFoundUnlisted()
+                                    ? attempt.get()
+                                    : completedFuture(false)));
   }
 
   /** Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. */

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,18 @@ public final class Futures {
   public static <I, T> CompletableFuture<Void> runAll(
       Collection<I> inputs, Function<? super I, CompletableFuture<T>> action) {
     return mapAll(inputs, action).thenRun(() -> {});
+  }
+
+  /** Tests all inputs at once, and returns those that pass, in input order. */
+  public static <I> CompletableFuture<List<I>> filterAll(
+      List<I> inputs, Function<? super I, CompletableFuture<Boolean>> test) {
+    return mapAll(inputs, test)
+        .thenApply(
+            passed ->
+                IntStream.range(0, inputs.size())
+                    .filter(passed::get)
+                    .mapToObj(inputs::get)
+                    .toList());
   }
 
   /** Handles failures of one type and propagates the others. */

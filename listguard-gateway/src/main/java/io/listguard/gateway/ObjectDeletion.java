@@ -10,6 +10,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Exception;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a directory is tried once, after all deletes under it have ended. A request
  * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted
  * if the index has recently removed it, because an earlier attempt of the request may have stopped
- * between two levels. Any other missing path leaves its parent, which may be a directory marker.
+ * between two levels. Any other missing path leaves its parent, which may be a directory marker. A
+ * parent also stays if another producer wrote its marker.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;
@@ -40,7 +42,8 @@ final class ObjectDeletion {
   private final ConcurrencyLimiter limiter;
   private final NavigableMap<Integer, Map<Target, CompletableFuture<Void>>> resultsByDepth =
       new ConcurrentSkipListMap<>();
-  private final Set<Target> unconditionalTargets = ConcurrentHashMap.newKeySet();
+  private final Set<Target> namedTargets = ConcurrentHashMap.newKeySet();
+  private final Set<Target> emptiedParents = ConcurrentHashMap.newKeySet();
   private final Multimap<Target, String> missingChildNames =
       Multimaps.synchronizedMultimap(LinkedHashMultimap.create());
   private final int keptDepth;
@@ -56,7 +59,7 @@ final class ObjectDeletion {
   /** Returns the result that {@link #deleteAll} completes. A missing target is no failure. */
   CompletableFuture<Void> addTarget(NamespacePath path, DeleteMode mode) {
     var target = new Target(path, mode);
-    unconditionalTargets.add(target);
+    namedTargets.add(target);
     return getOrCreateResult(target);
   }
 
@@ -80,7 +83,7 @@ final class ObjectDeletion {
     if (missing) {
       missingChildNames.put(target, removedPath.getName());
     } else {
-      unconditionalTargets.add(target);
+      emptiedParents.add(target);
     }
     Futures.addCallback(
         getOrCreateResult(target),
@@ -133,12 +136,19 @@ final class ObjectDeletion {
 
   private CompletableFuture<Void> deleteTarget(Target target) {
     String path = target.path().toString();
-    CompletableFuture<Void> deleted =
-        unconditionalTargets.contains(target)
-            ? client.deleteAsync(path, target.mode())
-            : client.deleteEmptiedDirectoryAsync(path, missingChildNames.removeAll(target));
+    CompletableFuture<Boolean> isMissing =
+        namedTargets.contains(target)
+            ? client
+                .deleteObjectAsync(target.mode() == DeleteMode.FILE ? path : path + "/")
+                .thenApply(deleted -> !deleted)
+            : GatewayErrors.isNotFound(
+                client.deleteEmptiedDirectoryAsync(
+                    path,
+                    emptiedParents.contains(target)
+                        ? List.of()
+                        : missingChildNames.removeAll(target)));
     return GatewayErrors.ignore(
-            GatewayErrors.isNotFound(deleted),
+            isMissing,
             ErrorCode.NOT_A_DIRECTORY,
             ErrorCode.IS_A_DIRECTORY,
             ErrorCode.DIRECTORY_NOT_EMPTY,

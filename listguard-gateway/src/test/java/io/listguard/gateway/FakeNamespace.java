@@ -40,6 +40,9 @@ final class FakeNamespace implements RpcChannel {
   }
 
   private void executeRequest(Request request) {
+    if (request.hasOverlay()) {
+      return;
+    }
     if (!request.hasMutation()) {
       checkExists(
           request.hasLookup() ? request.getLookup().getPath() : request.getResolve().getPath(),

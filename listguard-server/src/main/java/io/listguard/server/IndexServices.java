@@ -71,10 +71,11 @@ public final class IndexServices implements AutoCloseable {
             incarnation,
             settings.get(NodeSettings.LAG_BOUND),
             settings.get(NodeSettings.LONGEST_REQUEST));
-    var listener = new ReconcilerListener(scheduler, transactions.getIndex(), reconcilerConfig);
+    var listener =
+        new ReconcilerListener(
+            scheduler, transactions.getIndex(), retryingStore, reconcilerConfig, metrics);
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
-    reconciler =
-        new Reconciler(listener, namespace, retryingStore, transactions::isLeader, metrics);
+    reconciler = new Reconciler(listener, namespace, transactions::isLeader);
     listings =
         new ListingService(scheduler, namespace, ListingConfig.from(settings, transactionConfig));
   }

@@ -159,7 +159,8 @@ public record StatusReport(String summary, List<Section> sections) {
             "Imports",
             "Overdue",
             "Tombstones pruned",
-            "Lag violations"),
+            "Lag violations",
+            "Hidden objects"),
         status.getNodesList().stream()
             .filter(NodeStatus::hasReconciler)
             .map(StatusReport::describeBacklog)
@@ -178,7 +179,8 @@ public record StatusReport(String summary, List<Section> sections) {
         backlog.getImportCount(),
         reconciler.getBacklogAgeSeconds() + "s",
         reconciler.getPrunedTombstoneCount(),
-        reconciler.getLagViolationCount());
+        reconciler.getLagViolationCount(),
+        reconciler.getHiddenObjectCount());
   }
 
   private static Section describeHotDirectories(ClusterStatus status) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
-import io.listguard.objectstore.ListRequest;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
@@ -68,7 +67,7 @@ final class MergedReader {
     this.namespace = namespace;
     this.index = namespace.getIndex();
     this.scanner = scanner;
-    this.storeScanner = new StoreScanner(scheduler, namespace.getStoreView()::listPage);
+    this.storeScanner = new StoreScanner(scheduler);
     this.maxStoreKeys = maxStoreKeys;
   }
 
@@ -84,10 +83,6 @@ final class MergedReader {
     var read = new Read(path, range, windowSize, timestamp);
     return read.readLocation(location)
         .whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-read.storeKeyCount));
-  }
-
-  private CompletableFuture<ListPage> readWindowPage(ListRequest request) {
-    return namespace.getStoreView().listPage(request).thenApplyAsync(page -> page, scheduler);
   }
 
   /** Returns whether {@code write} inserted the object or prefix that the store has at its name. */
@@ -121,7 +116,7 @@ final class MergedReader {
     CompletableFuture<PathContents> readLocation(Location location) {
       if (location instanceof Location.Directory found) {
         IndexedDirectory directory = found.directory();
-        return listStore(directory.getBackingPrefix())
+        return listStore(directory, directory.getBackingPrefix())
             .thenCompose(unused -> readLaterWrites(directory, null))
             .thenAcceptAsync(later -> replaceWrittenNames(directory, later), scheduler)
             .thenCompose(unused -> replaceIndexedNames(directory.getId()))
@@ -214,7 +209,7 @@ final class MergedReader {
 
     /** Returns what the store alone shows at {@code location}. */
     private CompletableFuture<PathContents> observeKey(Location.Unindexed location) {
-      return listStore(location.key() + "/")
+      return listStore(location.boundary().parent(), location.key() + "/")
           .thenCompose(
               unused ->
                   children.isEmpty()
@@ -225,6 +220,7 @@ final class MergedReader {
     private CompletableFuture<PathContents> lookUpKey(Location.Unindexed location) {
       return namespace
           .getStoreView()
+          .forDirectory(location.boundary().parent())
           .lookUp(location.key())
           .thenApply(
               found ->
@@ -312,15 +308,20 @@ final class MergedReader {
     }
 
     /** An adoption does not change the path's prefix, so one answer serves all its locations. */
-    private CompletableFuture<Void> listStore(String prefix) {
+    private CompletableFuture<Void> listStore(IndexedDirectory directory, String prefix) {
       if (storeListed) {
         return CompletableFuture.completedFuture(null);
       }
       storeListed = true;
+      StoreView store = namespace.getStoreView().forDirectory(directory);
       Consumer<ListPage> visitor = page -> addStoreEntries(StoreView.getChildren(prefix, page));
       return windowSize == NO_WINDOW
-          ? storeScanner.visitPages(prefix + namePrefix, visitor)
-          : new StoreWindow(MergedReader.this::readWindowPage, prefix, range, visitor)
+          ? storeScanner.visitPages(store::listPage, prefix + namePrefix, visitor)
+          : new StoreWindow(
+                  request -> store.listPage(request).thenApplyAsync(page -> page, scheduler),
+                  prefix,
+                  range,
+                  visitor)
               .visitPages(windowSize)
               .thenAccept(end -> endKey = end);
     }

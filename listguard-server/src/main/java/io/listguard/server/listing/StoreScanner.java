@@ -33,12 +33,11 @@ final class StoreScanner {
   private static final String MAX_CHARACTER = Character.toString(Character.MAX_CODE_POINT);
 
   private final Executor executor;
-  private final Function<ListRequest, CompletableFuture<ListPage>> fetcher;
+
   private final ConcurrencyLimiter laterPages;
 
-  StoreScanner(Executor executor, Function<ListRequest, CompletableFuture<ListPage>> fetcher) {
+  StoreScanner(Executor executor) {
     this.executor = executor;
-    this.fetcher = fetcher;
     laterPages = new ConcurrencyLimiter(executor, MAX_CONCURRENT_LATER_PAGES);
   }
 
@@ -46,19 +45,24 @@ final class StoreScanner {
    * Passes the pages of the delimited listing of {@code prefix} to {@code visitor}, concurrently
    * and in any order. No request starts after a failure, and no call follows the result.
    */
-  CompletableFuture<Void> visitPages(String prefix, Consumer<ListPage> visitor) {
-    return new Scan(visitor).readRange(new Range(ListRequest.ofDirectory(prefix), ""));
+  CompletableFuture<Void> visitPages(
+      Function<ListRequest, CompletableFuture<ListPage>> fetcher,
+      String prefix,
+      Consumer<ListPage> visitor) {
+    return new Scan(fetcher, visitor).readRange(new Range(ListRequest.ofDirectory(prefix), ""));
   }
 
   /** The keys from {@code request} on. {@code firstKey} is the lowest seen under its prefix. */
   private record Range(ListRequest request, String firstKey) {}
 
   private final class Scan {
+    private final Function<ListRequest, CompletableFuture<ListPage>> fetcher;
     private final Consumer<ListPage> visitor;
     private final AtomicInteger pageCount = new AtomicInteger();
     private volatile @Nullable Throwable failure;
 
-    Scan(Consumer<ListPage> visitor) {
+    Scan(Function<ListRequest, CompletableFuture<ListPage>> fetcher, Consumer<ListPage> visitor) {
+      this.fetcher = fetcher;
       this.visitor = visitor;
     }
 

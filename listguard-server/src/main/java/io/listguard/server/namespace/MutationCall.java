@@ -236,8 +236,8 @@ final class MutationCall {
     planAttempted = true;
     Transaction transaction = index.beginTransaction();
     CompletableFuture<Plan> plan =
-        new MutationPlanner(scheduler, namespace, listener, transaction, timestamp)
-            .plan(steps, operands, principal, optimistic)
+        new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp)
+            .plan(operands, principal, optimistic)
             .thenApply(
                 response ->
                     new Plan(transaction, Response.newBuilder().setMutation(response).build()));

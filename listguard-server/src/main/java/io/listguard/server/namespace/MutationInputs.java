@@ -1,6 +1,9 @@
 package io.listguard.server.namespace;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -15,6 +18,7 @@ import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,14 +63,27 @@ final class MutationInputs {
   private final PathResolver paths;
   private final Overlay overlay;
   private final StoreView store;
+  private final StoreRecords records;
   private final Transaction transaction;
   private final long timestamp;
   private final Map<NamespacePath, IndexedDirectory> parents = new ConcurrentHashMap<>();
   private final Map<SlotKey, Entry> entries = new ConcurrentHashMap<>();
   private final Map<Long, List<String>> observedNames = new ConcurrentHashMap<>();
+  private final Map<IndexedDirectory, Map<String, Entry>> unadoptedFiles =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private final Set<Long> emptyDirectoryIds = ConcurrentHashMap.newKeySet();
 
-  MutationInputs(NamespaceService namespace, Transaction transaction, long timestamp) {
+  private final Removal.Kind emptyRemovalKind;
+
+  /** {@code emptyRemovalKind} is how the mutation removes a directory that must be empty. */
+  MutationInputs(
+      NamespaceService namespace,
+      StoreRecords records,
+      Removal.Kind emptyRemovalKind,
+      Transaction transaction,
+      long timestamp) {
+    this.records = records;
+    this.emptyRemovalKind = emptyRemovalKind;
     this.index = namespace.getIndex();
     this.paths = namespace.getPaths();
     this.overlay = namespace.getOverlay();
@@ -170,7 +188,7 @@ final class MutationInputs {
     return index
         .getDirectories()
         .getSlots(parent.getId(), names, timestamp, timestamp)
-        .thenCompose(read -> observeStore(parent, acceptSlots(parent, read)))
+        .thenCompose(read -> observeStore(parent, acceptSlots(parent, read), operands))
         .thenCompose(unused -> loadEmptiness(operands));
   }
 
@@ -210,65 +228,118 @@ final class MutationInputs {
                         .getSlots(observed.getKey(), observed.getValue(), timestamp, later)));
   }
 
-  /** Adopts those of {@code names} that the store has, after which the mutation starts again. */
-  private CompletableFuture<Void> observeStore(IndexedDirectory parent, List<String> names) {
+  /**
+   * Finds those of {@code names} that the store has. A directory is adopted at once. A file waits
+   * for {@link #adoptObservedFiles}, because an entry would no longer follow its producer's
+   * changes.
+   */
+  private CompletableFuture<Void> observeStore(
+      IndexedDirectory parent, List<String> names, List<Operand> operands) {
+    if (names.isEmpty()) {
+      return completedFuture(null);
+    }
+    StoreView view = store.forDirectory(parent);
     String prefix = parent.getBackingPrefix();
     Map<String, Entry> found = new ConcurrentSkipListMap<>();
     CompletableFuture<?> observed;
     if (names.size() <= MAX_STORE_LOOKUPS) {
+      Set<String> expectedNames =
+          operands.stream()
+              .filter(operand -> !operand.usuallyAbsent())
+              .map(operand -> operand.path().getName())
+              .collect(Collectors.toSet());
       observed =
           Futures.mapAll(
               names,
               name ->
-                  store
-                      .lookUp(prefix + name)
+                  view.lookUp(prefix + name)
+                      .thenCompose(
+                          listed ->
+                              listed.isEmpty() && expectedNames.contains(name)
+                                  ? view.findHead(prefix + name)
+                                  : completedFuture(listed))
                       .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
     } else {
       Set<String> nameSet = new HashSet<>(names);
       observed =
-          store.listChildren(
+          view.listChildren(
               prefix,
               children -> {
                 children.keySet().retainAll(nameSet);
                 found.putAll(children);
-                return CompletableFuture.completedFuture(true);
+                return completedFuture(true);
               });
     }
     return observed.thenCompose(
-        unused ->
-            found.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : overlay
-                    .adoptNow(parent, found, timestamp)
-                    .thenRun(
-                        () -> {
-                          throw new ConflictException("A name was adopted from the store");
-                        }));
+        unused -> {
+          Map<String, Entry> directories = Maps.filterValues(found, Entry::hasDirectory);
+          if (!directories.isEmpty()) {
+            return adoptAndRestart(Map.of(parent, directories));
+          }
+          if (!found.isEmpty()) {
+            found.forEach((name, entry) -> entries.put(new SlotKey(parent.getId(), name), entry));
+            unadoptedFiles.put(parent, found);
+          }
+          return completedFuture(null);
+        });
+  }
+
+  /**
+   * Adopts the files that only the store has, if there are any, after which the mutation starts
+   * again.
+   */
+  CompletableFuture<Void> adoptObservedFiles() {
+    return unadoptedFiles.isEmpty() ? completedFuture(null) : adoptAndRestart(unadoptedFiles);
+  }
+
+  private CompletableFuture<Void> adoptAndRestart(
+      Map<IndexedDirectory, Map<String, Entry>> childrenByParent) {
+    return Futures.runAll(
+            childrenByParent.entrySet(),
+            children -> overlay.adoptNow(children.getKey(), children.getValue(), timestamp))
+        .thenRun(
+            () -> {
+              throw new ConflictException("A name was adopted from the store");
+            });
   }
 
   private CompletableFuture<Void> loadEmptiness(List<Operand> operands) {
-    List<DirectoryEntry> directories = new ArrayList<>();
+    List<IndexedDirectory> directories = new ArrayList<>();
     for (Operand operand : operands) {
-      Entry entry = operand.needsEmptiness() ? getEntry(getPosition(operand.path())) : null;
-      if (entry != null && entry.hasDirectory()) {
-        directories.add(entry.getDirectory());
+      if (operand.needsEmptiness()) {
+        Position position = getPosition(operand.path());
+        Entry entry = getEntry(position);
+        if (entry != null && entry.hasDirectory()) {
+          directories.add(position.parent().resolveChild(position.name(), entry));
+        }
       }
     }
-    return Futures.mapAll(
-            directories,
-            directory ->
-                overlay
-                    .isEmpty(directory, timestamp)
-                    .thenAccept(
-                        empty -> {
-                          if (empty) {
-                            emptyDirectoryIds.add(directory.getDirectoryId());
-                            synchronized (transaction) {
-                              transaction.requireUnchanged(directory.getDirectoryId(), timestamp);
-                            }
-                          }
-                        }))
-        .thenRun(() -> {});
+    return Futures.runAll(
+        directories,
+        directory ->
+            isRemovable(directory)
+                .thenAccept(
+                    removable -> {
+                      if (removable) {
+                        emptyDirectoryIds.add(directory.getId());
+                        synchronized (transaction) {
+                          transaction.requireUnchanged(directory.getId(), timestamp);
+                        }
+                      }
+                    }));
+  }
+
+  private CompletableFuture<Boolean> isRemovable(IndexedDirectory directory) {
+    return overlay
+        .isEmpty(directory, timestamp)
+        .thenCompose(
+            empty ->
+                empty && DirectoryIds.isBacked(directory.getId())
+                    ? records
+                        .hasProtectedMarker(
+                            directory.entry().getDirectory(), emptyRemovalKind, timestamp)
+                        .thenApply(found -> !found)
+                    : completedFuture(empty));
   }
 
   Position getPosition(NamespacePath path) {
@@ -279,16 +350,15 @@ final class MutationInputs {
     return entries.get(position.toSlotKey());
   }
 
-  /** Writes an entry, or a tombstone for null, so that later steps of the mutation see it. */
-  void setEntry(Position position, @Nullable Entry entry) {
-    SlotKey key = position.toSlotKey();
-    if (entry == null) {
-      entries.remove(key);
-      transaction.putTombstone(key);
-    } else {
-      entries.put(key, entry);
-      transaction.putEntry(key, entry);
-    }
+  /** Writes an entry, so that later steps of the mutation see it. */
+  void setEntry(Position position, Entry entry) {
+    entries.put(position.toSlotKey(), entry);
+    transaction.putEntry(position.toSlotKey(), entry);
+  }
+
+  void setTombstone(Position position, Removal removal) {
+    entries.remove(position.toSlotKey());
+    transaction.putTombstone(position.toSlotKey(), removal);
   }
 
   /**

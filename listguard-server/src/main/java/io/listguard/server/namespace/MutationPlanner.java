@@ -13,6 +13,7 @@ import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Removal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,45 +30,59 @@ final class MutationPlanner {
   private final MutationInputs inputs;
   private final long timestamp;
   private final long timeMillis;
+  private final Removal.Kind emptyRemovalKind;
+  private final List<MutationStep> steps;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
 
   MutationPlanner(
       Scheduler scheduler,
       NamespaceService namespace,
       NamespaceListener listener,
+      List<MutationStep> steps,
       Transaction transaction,
       long timestamp) {
     this.scheduler = scheduler;
     this.listener = listener;
     this.index = namespace.getIndex();
     this.transaction = transaction;
-    this.inputs = new MutationInputs(namespace, transaction, timestamp);
+    this.steps = steps;
+    this.emptyRemovalKind =
+        steps.get(0) instanceof MutationStep.Deletion step
+            ? getRemovalKind(step.request().getMarkerPolicy())
+            : Removal.Kind.EMPTY_DIRECTORY;
+    this.inputs = new MutationInputs(namespace, listener, emptyRemovalKind, transaction, timestamp);
     this.timestamp = timestamp;
     this.timeMillis = scheduler.currentTimeMillis();
   }
 
+  private static Removal.Kind getRemovalKind(Delete.MarkerPolicy policy) {
+    return switch (policy) {
+      case EMPTY_MARKER -> Removal.Kind.EMPTY_DIRECTORY;
+      case ANY_MARKER -> Removal.Kind.NAMED_MARKER;
+      case NO_MARKER, UNRECOGNIZED -> Removal.Kind.EMPTIED_PARENT;
+    };
+  }
+
   /** Fills the transaction and returns the response that holds if it commits. */
   CompletableFuture<MutationResponse> plan(
-      List<MutationStep> steps,
-      List<MutationInputs.Operand> operands,
-      String principal,
-      boolean optimistic) {
+      List<MutationInputs.Operand> operands, String principal, boolean optimistic) {
     CompletableFuture<Void> loaded = inputs.load(operands, optimistic);
     // A large batch must not be planned on the network thread that delivered its last read.
     return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
         .thenCompose(
             unused -> {
               CompletableFuture<MutationResponse> planned =
-                  Futures.call(() -> planSteps(steps, principal));
+                  Futures.call(() -> planSteps(principal));
               return Futures.recover(
-                  planned,
-                  RequestException.class,
-                  refusal -> inputs.confirmObservations().thenCompose(confirmed -> planned));
+                      planned,
+                      RequestException.class,
+                      refusal -> inputs.confirmObservations().thenCompose(confirmed -> planned))
+                  .thenCompose(
+                      response -> inputs.adoptObservedFiles().thenApply(adopted -> response));
             });
   }
 
-  private CompletableFuture<MutationResponse> planSteps(
-      List<MutationStep> steps, String principal) {
+  private CompletableFuture<MutationResponse> planSteps(String principal) {
     if (steps.get(0) instanceof MutationStep.FileCreation step) {
       return createFile(inputs.getPosition(step.target().path()), step.request(), principal);
     }
@@ -78,7 +93,7 @@ final class MutationPlanner {
         && step.request().getRemovedChildNamesCount() > 0) {
       return deleteEmptiedDirectory(inputs.getPosition(step.target().path()), step.request());
     }
-    deleteAndRename(steps);
+    deleteAndRename();
     return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
   }
 
@@ -97,7 +112,7 @@ final class MutationPlanner {
     } else if (!request.hasExpectedEtag() && !request.getOverwrite()) {
       throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, position.toPath());
     } else {
-      remove(position, existing, /* replaced= */ true);
+      remove(position, existing, /* recursive= */ false, /* replaced= */ true);
     }
     return listener
         .checkUpload(transaction, position, request.getFile(), principal, timestamp)
@@ -136,7 +151,7 @@ final class MutationPlanner {
     listener.recordChange(transaction, new NamespaceChange.Created(position, entry));
   }
 
-  private void deleteAndRename(List<MutationStep> steps) {
+  private void deleteAndRename() {
     List<Position> destinations = new ArrayList<>();
     for (MutationStep step : steps) {
       if (step instanceof MutationStep.Deletion deletion) {
@@ -162,7 +177,7 @@ final class MutationPlanner {
   private void delete(Position position, Delete request) {
     Entry entry = getExisting(position);
     checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
-    remove(position, entry, /* replaced= */ false);
+    remove(position, entry, request.getRecursive(), /* replaced= */ false);
   }
 
   private CompletableFuture<MutationResponse> deleteEmptiedDirectory(
@@ -197,19 +212,39 @@ final class MutationPlanner {
           existing,
           entry.hasFile() ? Delete.Kind.FILE : Delete.Kind.DIRECTORY,
           /* recursive= */ false);
-      remove(destination, existing, /* replaced= */ true);
+      remove(destination, existing, /* recursive= */ false, /* replaced= */ true);
     }
+    Removal removal =
+        listener
+            .estimateStoreTime()
+            .toRemoval(entry.hasFile() ? Removal.Kind.FILE : Removal.Kind.SUBTREE);
     if (entry.hasDirectory()) {
       PathResolver.putLink(transaction, recordMove(entry), destination.toSlotKey());
-      entry =
-          entry.toBuilder()
-              .setDirectory(
-                  entry.getDirectory().toBuilder().setRenameToken(scheduler.getRandom().nextLong()))
-              .build();
     }
-    inputs.setEntry(source, null);
-    inputs.setEntry(destination, entry);
-    listener.recordChange(transaction, new NamespaceChange.Moved(source, destination, entry));
+    Entry moved = markRenamed(source, entry, removal.getLatestEpochSecond());
+    inputs.setTombstone(source, removal);
+    inputs.setEntry(destination, moved);
+    listener.recordChange(transaction, new NamespaceChange.Moved(source, destination, moved));
+  }
+
+  /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */
+  private Entry markRenamed(Position source, Entry entry, long second) {
+    Entry.Builder renamed = entry.toBuilder();
+    if (entry.hasDirectory()) {
+      DirectoryEntry.Builder directory = renamed.getDirectoryBuilder();
+      directory.setRenameToken(scheduler.getRandom().nextLong()).setRenameEpochSecond(second);
+      if (DirectoryIds.isBacked(directory.getDirectoryId())) {
+        directory.setCutoffEpochSecond(
+            source.parent().getCutoffAfterRemoval(entry.getDirectory(), second));
+      }
+    } else {
+      boolean atNaturalKey = source.hasKey(entry.getFile().getObjectKey());
+      renamed
+          .getFileBuilder()
+          .setRenameEpochSecond(
+              atNaturalKey ? second : source.parent().getRenameSecond(entry.getFile()));
+    }
+    return renamed.build();
   }
 
   private Entry getExisting(Position position) {
@@ -233,12 +268,16 @@ final class MutationPlanner {
     }
   }
 
-  private void remove(Position position, Entry entry, boolean replaced) {
-    inputs.setEntry(position, null);
+  private void remove(Position position, Entry entry, boolean recursive, boolean replaced) {
+    Removal.Kind directoryKind = recursive ? Removal.Kind.SUBTREE : emptyRemovalKind;
+    Removal removal =
+        listener.estimateStoreTime().toRemoval(entry.hasFile() ? Removal.Kind.FILE : directoryKind);
+    inputs.setTombstone(position, removal);
     if (entry.hasDirectory()) {
       PathResolver.deleteLink(transaction, recordMove(entry));
     }
-    listener.recordChange(transaction, new NamespaceChange.Removed(position, entry, replaced));
+    listener.recordChange(
+        transaction, new NamespaceChange.Removed(position, entry, removal, replaced));
   }
 
   private long recordMove(Entry entry) {

@@ -125,13 +125,14 @@ sealed interface MutationStep {
   }
 
   private static MutationStep parse(Delete delete, boolean inBatch) {
-    if (delete.getRemovedChildNamesCount() > 0
+    if ((delete.getRemovedChildNamesCount() > 0
+            || delete.getMarkerPolicy() != Delete.MarkerPolicy.EMPTY_MARKER)
         && (inBatch
             || delete.getRecursive()
             || delete.getExpectedKind() != Delete.Kind.DIRECTORY)) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
-          "removed_child_names requires a single, non-recursive delete of a directory");
+          "removed_child_names and marker_policy require a single, non-recursive delete of a directory");
     }
     return new Deletion(parseExisting(delete.getTarget(), !delete.getRecursive()), delete);
   }

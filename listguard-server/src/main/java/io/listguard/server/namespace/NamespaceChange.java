@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.transaction.proto.Removal;
 
 /** One effect of a transaction on the namespace. */
 public sealed interface NamespaceChange {
@@ -12,7 +13,8 @@ public sealed interface NamespaceChange {
   record Adopted(SlotKey slot, Entry entry) implements NamespaceChange {}
 
   /** An entry was deleted, which left a tombstone, or another entry is about to replace it. */
-  record Removed(Position position, Entry entry, boolean replaced) implements NamespaceChange {}
+  record Removed(Position position, Entry entry, Removal removal, boolean replaced)
+      implements NamespaceChange {}
 
   /** An entry was renamed, which left a tombstone at {@code source}. */
   record Moved(Position source, Position destination, Entry entry) implements NamespaceChange {}

@@ -8,7 +8,10 @@ import java.util.concurrent.CompletableFuture;
  * Adds the reconciler's records to the transaction that causes them. For a file, an implementation
  * should use only {@link Transaction#getPartition} of its slot, or the write becomes two-phase.
  */
-public interface NamespaceListener {
+public interface NamespaceListener extends StoreRecords {
+  /** Returns the present by the store's clock, without a request. */
+  StoreTime estimateStoreTime();
+
   /**
    * Makes {@code transaction} conditional on {@code principal} being allowed to commit the staging
    * object of {@code file}. Fails with {@code LEASE_EXPIRED} or {@code PERMISSION_DENIED}.

@@ -44,7 +44,7 @@ public final class NamespaceService {
     this.index = index;
     this.listener = listener;
     this.paths = new PathResolver(index);
-    this.storeView = new StoreView(store);
+    this.storeView = new StoreView(store, index, listener, StoreRecords.NO_CUTOFF);
     this.overlay = new Overlay(index, paths, storeView, listener);
   }
 
@@ -118,6 +118,7 @@ public final class NamespaceService {
     var unindexed =
         new Location.Unindexed(boundary, boundary.parent().getBackingPrefix() + boundary.name());
     return storeView
+        .forDirectory(boundary.parent())
         .lookUp(unindexed.key())
         .thenCompose(
             entry -> {

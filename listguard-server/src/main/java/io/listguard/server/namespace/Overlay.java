@@ -1,9 +1,10 @@
 package io.listguard.server.namespace;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.ConflictException;
@@ -51,6 +52,7 @@ public final class Overlay {
             location -> {
               if (location instanceof Location.Unindexed unindexed) {
                 return store
+                    .forDirectory(unindexed.boundary().parent())
                     .lookUp(unindexed.key())
                     .thenCompose(
                         observed ->
@@ -159,13 +161,52 @@ public final class Overlay {
   }
 
   /**
+   * Gives {@code path} and its ancestors entries if HEAD finds its object, which LIST may not show
+   * yet. Returns the path's location.
+   *
+   * @param marker whether the object is the marker of a directory at {@code path}
+   */
+  public CompletableFuture<Location> adoptUnlisted(
+      NamespacePath path, boolean marker, long timestamp) {
+    return paths
+        .locate(path, timestamp)
+        .thenCompose(
+            location -> {
+              if (!(location instanceof Location.Unindexed unindexed)) {
+                return completedFuture(location);
+              }
+              IndexedDirectory parent = unindexed.boundary().parent();
+              String name = unindexed.boundary().name();
+              return store
+                  .forDirectory(parent)
+                  .findHead(unindexed.key() + (marker ? "/" : ""))
+                  .thenCompose(
+                      found -> {
+                        if (found.isEmpty()) {
+                          return completedFuture(location);
+                        }
+                        Entry entry =
+                            marker || !unindexed.boundary().toPath().equals(path)
+                                ? StoreView.toDirectory(parent.getBackingPrefix() + name)
+                                : found.get();
+                        return Futures.recover(
+                                adoptNow(parent, Map.of(name, entry), timestamp),
+                                ConflictException.class,
+                                conflict -> completedFuture(timestamp))
+                            .thenCompose(unused -> index.takeTimestamp())
+                            .thenCompose(later -> adoptUnlisted(path, marker, later));
+                      });
+            });
+  }
+
+  /**
    * Returns whether the directory was empty at {@code timestamp}. Fails with a {@link
    * ConflictException} if a merged directory changed while the store was read.
    */
-  public CompletableFuture<Boolean> isEmpty(DirectoryEntry directory, long timestamp) {
+  public CompletableFuture<Boolean> isEmpty(IndexedDirectory directory, long timestamp) {
     return index
         .getDirectories()
-        .probeForEntry(directory.getDirectoryId(), timestamp)
+        .probeForEntry(directory.getId(), timestamp)
         .thenCompose(
             found ->
                 found
@@ -173,13 +214,13 @@ public final class Overlay {
                     : scanForEmptiness(directory, timestamp));
   }
 
-  private CompletableFuture<Boolean> scanForEmptiness(DirectoryEntry directory, long timestamp) {
+  private CompletableFuture<Boolean> scanForEmptiness(IndexedDirectory directory, long timestamp) {
     var occupied = new AtomicBoolean();
     var merged = new AtomicBoolean();
     return index
         .getDirectories()
         .scan(
-            directory.getDirectoryId(),
+            directory.getId(),
             /* tombstones= */ false,
             EMPTINESS_PAGE_SIZE,
             timestamp,
@@ -195,10 +236,11 @@ public final class Overlay {
                     : isEmptyInStore(directory, timestamp));
   }
 
-  private CompletableFuture<Boolean> isEmptyInStore(DirectoryEntry directory, long timestamp) {
-    long id = directory.getDirectoryId();
+  private CompletableFuture<Boolean> isEmptyInStore(IndexedDirectory directory, long timestamp) {
+    long id = directory.getId();
     var empty = new AtomicBoolean(true);
     return store
+        .forDirectory(directory)
         .listChildren(
             directory.getBackingPrefix(),
             children ->

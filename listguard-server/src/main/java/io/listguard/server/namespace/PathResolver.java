@@ -51,6 +51,8 @@ public final class PathResolver {
     private final List<Long> pathIds = new ArrayList<>();
     private Entry entry = IndexedDirectory.ROOT.entry();
     private long pathToken;
+    private long cutoffSecond = StoreRecords.NO_CUTOFF;
+    private long renameSecond;
 
     Walk(NamespacePath path, long timestamp) {
       this.path = path;
@@ -107,10 +109,13 @@ public final class PathResolver {
       entry = slot.getEntry();
       pathIds.add(entry.getDirectory().getDirectoryId());
       pathToken += entry.getDirectory().getRenameToken();
+      cutoffSecond = IndexedDirectory.inheritCutoff(cutoffSecond, entry.getDirectory());
+      renameSecond = Math.max(renameSecond, entry.getDirectory().getRenameEpochSecond());
     }
 
     private IndexedDirectory getDirectory() {
-      return new IndexedDirectory(path.getAncestor(pathIds.size()), entry, pathIds, pathToken);
+      return new IndexedDirectory(
+          path.getAncestor(pathIds.size()), entry, pathIds, pathToken, cutoffSecond, renameSecond);
     }
   }
 

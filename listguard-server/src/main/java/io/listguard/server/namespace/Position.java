@@ -12,4 +12,9 @@ public record Position(IndexedDirectory parent, String name) {
   public NamespacePath toPath() {
     return parent.path().resolve(name);
   }
+
+  /** Returns whether {@code objectKey} is the natural key of a file at this position. */
+  public boolean hasKey(String objectKey) {
+    return objectKey.endsWith(name) && objectKey.equals(toPath().toKey());
+  }
 }

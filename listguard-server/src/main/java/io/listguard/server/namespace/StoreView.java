@@ -1,5 +1,7 @@
 package io.listguard.server.namespace;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.base.Utf8;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
@@ -16,6 +18,7 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.transaction.Index;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,35 +36,62 @@ public final class StoreView {
   private static final int LOOKUP_PAGE_SIZE = 32;
 
   private final ObjectStore store;
+  private final Index index;
+  private final StoreRecords records;
+  private final long cutoffSecond;
 
-  StoreView(ObjectStore store) {
+  StoreView(ObjectStore store, Index index, StoreRecords records, long cutoffSecond) {
     this.store = store;
+    this.index = index;
+    this.records = records;
+    this.cutoffSecond = cutoffSecond;
+  }
+
+  /** Returns the view of a directory whose cutoff is {@code second}. */
+  public StoreView withCutoff(long second) {
+    return new StoreView(store, index, records, second);
+  }
+
+  /** Returns the view of the backing prefix of {@code directory}. */
+  public StoreView forDirectory(IndexedDirectory directory) {
+    return withCutoff(directory.cutoffSecond());
   }
 
   /** Returns the children of {@code prefix} that one page of its delimited listing shows. */
   public static Map<String, Entry> getChildren(String prefix, ListPage page) {
     Map<String, Entry> children = new LinkedHashMap<>();
     for (ObjectSummary object : page.objects()) {
-      String name = object.key().substring(prefix.length());
-      if (name.endsWith(DirectoryMarkers.LEGACY_SUFFIX)) {
-        String directoryName =
-            name.substring(0, name.length() - DirectoryMarkers.LEGACY_SUFFIX.length());
-        children.put(directoryName, toDirectory(prefix + directoryName));
-      } else {
-        children.put(name, toFile(object, ObjectMetadata.EMPTY));
-      }
+      String name = getName(prefix, object.key());
+      children.put(
+          name,
+          object.key().endsWith(DirectoryMarkers.LEGACY_SUFFIX)
+              ? toDirectory(prefix + name)
+              : toFile(object, ObjectMetadata.EMPTY));
     }
     for (String commonPrefix : page.commonPrefixes()) {
-      String key = commonPrefix.substring(0, commonPrefix.length() - 1);
-      children.put(key.substring(prefix.length()), toDirectory(key));
+      String name = getName(prefix, commonPrefix);
+      children.put(name, toDirectory(prefix + name));
     }
-    children
-        .keySet()
-        .removeIf(
-            name ->
-                !NamespacePath.isValidName(name)
-                    || (prefix.isEmpty() && name.equals(NamespacePath.RESERVED_NAME)));
+    children.keySet().removeIf(name -> !isShownName(prefix, name));
     return children;
+  }
+
+  /**
+   * Returns the name that an object key or a common prefix has in the listing of {@code prefix}.
+   */
+  public static String getName(String prefix, String key) {
+    int suffixLength =
+        key.endsWith("/")
+            ? 1
+            : key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)
+                ? DirectoryMarkers.LEGACY_SUFFIX.length()
+                : 0;
+    return key.substring(prefix.length(), Math.max(prefix.length(), key.length() - suffixLength));
+  }
+
+  public static boolean isShownName(String prefix, String name) {
+    return NamespacePath.isValidName(name)
+        && !(prefix.isEmpty() && name.equals(NamespacePath.RESERVED_NAME));
   }
 
   /**
@@ -118,17 +148,37 @@ public final class StoreView {
   }
 
   private CompletableFuture<Optional<Entry>> addMetadata(Entry listed) {
-    return store
-        .headObject(listed.getFile().getObjectKey())
-        .handle(
-            (head, failure) -> {
-              if (failure != null
-                  && !ObjectStoreException.hasKind(failure, ObjectStoreException.Kind.NOT_FOUND)) {
-                throw toRequestException(failure);
-              }
-              return Optional.of(
-                  failure == null ? toFile(head.summary(), head.metadata()) : listed);
-            });
+    return findHead(listed.getFile().getObjectKey())
+        .thenApply(found -> found.or(() -> Optional.of(listed)));
+  }
+
+  /** Looks an object up by HEAD, which usually finds a new one before LIST does. */
+  CompletableFuture<Optional<Entry>> findHead(String key) {
+    if (Utf8.encodedLength(key) > ObjectStore.MAX_KEY_BYTES
+        || key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)) {
+      return completedFuture(Optional.empty());
+    }
+    long since = index.getLatestTimestamp();
+    return Futures.recover(
+        store
+            .headObject(key)
+            .thenCompose(
+                head ->
+                    records
+                        .filterPage(
+                            new ListPage(List.of(head.summary()), List.of(), null),
+                            cutoffSecond,
+                            since)
+                        .thenApply(
+                            page ->
+                                page.objects().stream()
+                                    .findFirst()
+                                    .map(object -> toFile(object, head.metadata())))),
+        ObjectStoreException.class,
+        failure ->
+            failure.getKind() == ObjectStoreException.Kind.NOT_FOUND
+                ? completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(toRequestException(failure)));
   }
 
   private CompletableFuture<Void> listPages(
@@ -136,16 +186,18 @@ public final class StoreView {
     return ListPages.visit(this::listPage, first, visitor);
   }
 
+  /** Returns one page, without what {@link StoreRecords#filterPage} removes. */
   public CompletableFuture<ListPage> listPage(ListRequest request) {
     if (Utf8.encodedLength(request.prefix()) > ObjectStore.MAX_KEY_BYTES) {
       return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
     }
-    return store
-        .listObjects(request)
-        .exceptionally(
-            failure -> {
-              throw toRequestException(failure);
-            });
+    long since = index.getLatestTimestamp();
+    return Futures.recover(
+        store
+            .listObjects(request)
+            .thenCompose(page -> records.filterPage(page, cutoffSecond, since)),
+        ObjectStoreException.class,
+        failure -> CompletableFuture.failedFuture(toRequestException(failure)));
   }
 
   public static RequestException toRequestException(Throwable failure) {

@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
@@ -24,6 +25,7 @@ import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Removal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +142,11 @@ public final class BackupSupport {
         .forEach(
             (key, etag) ->
                 MarkerKeeper.adoptMarker(
-                    transaction, context.schema(), page.getDirectoryId(), key, etag));
+                    transaction,
+                    context.schema(),
+                    page.getDirectoryId(),
+                    key,
+                    Marker.newBuilder().setEtag(etag)));
     if (page.getMarkImported() && current.merged()) {
       transaction.markImported(page.getDirectoryId());
     }
@@ -161,7 +167,7 @@ public final class BackupSupport {
       PathResolver.putLink(transaction, id, key);
       queueMarkerTask(transaction, id);
     } else if (!restored.hasFile()) {
-      transaction.putTombstone(key);
+      transaction.putTombstone(key, Removal.getDefaultInstance());
       return restored;
     } else if (!restored.getFile().getObjectKey().isEmpty()) {
       context.recorder().recordChange(transaction, new NamespaceChange.Adopted(key, restored));

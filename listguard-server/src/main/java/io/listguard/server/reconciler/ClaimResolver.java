@@ -1,15 +1,18 @@
 package io.listguard.server.reconciler;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.reconciler.proto.Claim;
-import io.listguard.server.reconciler.proto.Marker;
+import io.listguard.server.reconciler.proto.ReleasedObject;
+import io.listguard.server.reconciler.proto.ReleasedVersions;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
@@ -49,18 +52,29 @@ final class ClaimResolver {
     }
   }
 
-  private record Finding(
-      SettledClaim settled, Occupant occupant, String etag, Instant lastModified) {}
+  private record Finding(SettledClaim settled, Occupant occupant, ObjectSummary object) {
+    long getEpochSecond() {
+      return object.lastModified().getEpochSecond();
+    }
+  }
 
   /** What follows the claims of one row. Each is in exactly one of the lists. */
   private static final class RowDecision {
     final List<Finding> verifiedWrites = new ArrayList<>();
-    final List<String> verifiedDeletes = new ArrayList<>();
+    final List<SettledClaim> verifiedDeletes = new ArrayList<>();
+
+    /** The keys of deletes whose object another producer has replaced. */
+    final List<String> replacedKeys = new ArrayList<>();
+
     final List<ClaimAttempt> attempts = new ArrayList<>();
     final List<SettledClaim> postponed = new ArrayList<>();
 
     int getClaimCount() {
-      return verifiedWrites.size() + verifiedDeletes.size() + attempts.size() + postponed.size();
+      return verifiedWrites.size()
+          + verifiedDeletes.size()
+          + replacedKeys.size()
+          + attempts.size()
+          + postponed.size();
     }
 
     boolean isOneBatchOfAttempts() {
@@ -114,11 +128,17 @@ final class ClaimResolver {
   CompletableFuture<Void> claimReleased(List<StoredRow> rows) {
     List<SettledClaim> settled = new ArrayList<>();
     for (StoredRow row : rows) {
+      ReleasedObject released = row.parse(ReleasedObject.parser());
       WorkRecorder.parseReleasedEtags(row)
           .forEach(
               (key, etag) -> {
                 var claim =
-                    Claim.newBuilder().setId(context.recorder().createToken()).setEtag(etag);
+                    Claim.newBuilder()
+                        .setId(context.recorder().createToken())
+                        .setEtag(etag)
+                        .setVersions(
+                            released.getVersionsOrDefault(
+                                Schema.getLastName(key), ReleasedVersions.getDefaultInstance()));
                 settled.add(new SettledClaim(key, claim.build(), row));
               });
     }
@@ -153,27 +173,49 @@ final class ClaimResolver {
   private CompletableFuture<Finding> identifyOccupant(
       SettledClaim settled, @Nullable ObjectSummary object) {
     if (object == null) {
-      return completedFuture(new Finding(settled, Occupant.NONE, "", Instant.EPOCH));
+      return completedFuture(
+          new Finding(
+              settled, Occupant.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
     }
-    boolean emptyMarker = object.key().endsWith("/") && object.size() == 0;
-    CompletableFuture<Boolean> expected =
-        emptyMarker || object.etag().equals(settled.claim().getEtag())
-            ? completedFuture(true)
-            : context
-                .probe()
-                .findHead(settled.key())
-                .thenApply(
-                    head ->
-                        head.isPresent()
-                            && head.get().summary().etag().equals(object.etag())
-                            && ObjectWriter.hasStamp(head.get(), settled.claim()));
-    return expected.thenApply(
-        ours ->
-            new Finding(
-                settled,
-                ours ? Occupant.EXPECTED : Occupant.FOREIGN,
-                object.etag(),
-                object.lastModified()));
+    return isExpectedObject(settled.claim(), object)
+        .thenApply(
+            expected ->
+                new Finding(settled, expected ? Occupant.EXPECTED : Occupant.FOREIGN, object));
+  }
+
+  /** An ETag does not identify a version, since a direct writer may store the same bytes again. */
+  private CompletableFuture<Boolean> isExpectedObject(Claim claim, ObjectSummary object) {
+    long second = object.lastModified().getEpochSecond();
+    if (second < claim.getVersions().getAnyBeforeEpochSecond()) {
+      return completedFuture(true);
+    }
+    if (!claim.hasWrite() && second > getLatestOwnSecond(claim)) {
+      return completedFuture(false);
+    }
+    boolean emptyMarker =
+        object.key().endsWith("/")
+            && object.size() == 0
+            && claim.getWrite().getSourceMarkerKey().isEmpty();
+    return emptyMarker || object.etag().equals(claim.getEtag())
+        ? completedFuture(true)
+        : context
+            .probe()
+            .findHead(object.key())
+            .thenApply(
+                head ->
+                    head.isPresent()
+                        && head.get().summary().etag().equals(object.etag())
+                        && ObjectWriter.hasStamp(head.get(), claim));
+  }
+
+  /** Returns the latest date of the version that {@code claim} wrote or is to delete. */
+  private long getLatestOwnSecond(Claim claim) {
+    if (claim.getVersions().getEpochSecond() != 0) {
+      return claim.getVersions().getEpochSecond();
+    }
+    return claim.getDeadlineEpochSecond() == 0
+        ? Long.MAX_VALUE
+        : context.config().getLatestWriteSecond(claim.getDeadlineEpochSecond());
   }
 
   /** {@code findings} are either all deletes, or all writes for one directory. */
@@ -188,7 +230,11 @@ final class ClaimResolver {
                     .toList())
             : completedFuture(Optional.empty());
     return directory.thenComposeAsync(
-        view -> new Resolution(view).run(findings), context.scheduler());
+        view -> {
+          var resolution = new Resolution(view);
+          return resolution.readSources(findings).thenCompose(unused -> resolution.run(findings));
+        },
+        context.scheduler());
   }
 
   /** The decisions on one group of findings. */
@@ -196,6 +242,8 @@ final class ClaimResolver {
     private final Optional<DirectoryView> view;
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
+    private Map<String, ObjectSummary> replacedSources = Map.of();
+    private Map<String, StoredRow> markers = Map.of();
     private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
 
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
@@ -208,12 +256,38 @@ final class ClaimResolver {
               transaction -> view.ifPresent(live -> live.requireUnmoved(transaction)));
     }
 
+    /** Reads the sources of the copies that have failed, and those of copied markers. */
+    CompletableFuture<Void> readSources(Collection<Finding> findings) {
+      if (view.isEmpty()) {
+        return completedFuture(null);
+      }
+      List<String> uncopiedNames =
+          findings.stream()
+              .filter(finding -> finding.occupant() == Occupant.NONE)
+              .map(finding -> finding.settled().claim().getWrite().getName())
+              .toList();
+      boolean copiesMarker =
+          findings.stream()
+              .anyMatch(
+                  finding -> !finding.settled().claim().getWrite().getSourceMarkerKey().isEmpty());
+      return new DirectChanges(context)
+          .findReplacedSources(view.get(), uncopiedNames)
+          .thenAcceptBoth(
+              copiesMarker
+                  ? context.rows().readMarkers(view.get().directory().getId())
+                  : completedFuture(List.<StoredRow>of()),
+              (replaced, rows) -> {
+                replacedSources = replaced;
+                markers = Maps.uniqueIndex(rows, MarkerKeeper::getObjectKey);
+              });
+    }
+
     CompletableFuture<Void> run(Collection<Finding> findings) {
       for (Finding finding : findings) {
         if (finding.settled().claim().hasWrite()) {
           resolveWrite(finding);
         } else {
-          resolveDelete(finding.settled(), finding.occupant());
+          resolveDelete(finding);
         }
       }
       List<List<ClaimAttempt>> attempts = new ArrayList<>();
@@ -247,8 +321,9 @@ final class ClaimResolver {
       remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
       row.delete(transaction);
       remainingRows.forEach(remaining -> remaining.put(transaction));
-      decision.verifiedDeletes.forEach(key -> schema.locateOwned(key).delete(transaction));
-      view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites));
+      decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
+      decision.replacedKeys.forEach(key -> schema.locateOwned(key).delete(transaction));
+      view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
     }
 
     private void countVerified(RowDecision decision) {
@@ -271,18 +346,27 @@ final class ClaimResolver {
       if (claim.getAcknowledged() && finding.occupant() == Occupant.NONE) {
         contradictedClaims.add(settled);
       }
+      String sourceMarkerKey = claim.getWrite().getSourceMarkerKey();
+      StoredRow sourceMarker = markers.get(sourceMarkerKey);
       boolean current =
           view.isPresent()
               && view.get().getSlot(name).getVersion() == claim.getWrite().getSlotVersion()
+              && (sourceMarkerKey.isEmpty() || sourceMarker != null)
               && (StagingKeys.isStagingKey(settled.key())
-                  || settled.key().equals(view.get().prefix() + name));
+                  || settled.key().equals(view.get().prefix() + name)
+                  || (sourceMarker != null
+                      && MarkerKeeper.getMarkerKeys(view.get().prefix()).contains(settled.key())));
       if (!current) {
         // Whatever changed the slot or the path has queued its own task.
-        resolveDelete(
-            settled.withClaim(Claim.newBuilder().setId(claim.getId()).setEtag(claim.getEtag())),
-            finding.occupant());
+        discardWrite(finding);
+      } else if (finding.occupant() == Occupant.NONE && replacedSources.containsKey(name)) {
+        followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (finding.occupant() == Occupant.NONE) {
-        retry(settled, view.get().getSlot(name).getEntry().getFile());
+        retry(
+            settled,
+            sourceMarker == null
+                ? view.get().getSlot(name).getEntry().getFile()
+                : MarkerKeeper.toSource(sourceMarker));
       } else if (finding.occupant() == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
       } else if (switchedNames.add(name)) {
@@ -294,24 +378,68 @@ final class ClaimResolver {
       }
     }
 
-    private void resolveDelete(SettledClaim settled, Occupant occupant) {
+    /** The claim waits for the next scan, which finds the slot changed. */
+    private void followReplacedSource(
+        DirectoryView live, SettledClaim settled, ObjectSummary source) {
+      String name = settled.claim().getWrite().getName();
+      getDecision(settled).postponed.add(settled);
+      changes.add(
+          settled.row(),
+          transaction -> {
+            live.requireUnchanged(transaction, name);
+            new DirectChanges(context)
+                .applyChange(transaction, live, name, live.getSlot(name), source);
+          });
+    }
+
+    /** Turns a write that is no longer needed into the delete of what it wrote. */
+    private void discardWrite(Finding finding) {
+      SettledClaim settled = finding.settled();
+      long latestSecond = getLatestOwnSecond(settled.claim());
+      if (finding.occupant() == Occupant.FOREIGN || finding.getEpochSecond() > latestSecond) {
+        getDecision(settled).replacedKeys.add(settled.key());
+        return;
+      }
+      Claim.Builder delete =
+          Claim.newBuilder().setId(settled.claim().getId()).setEtag(settled.claim().getEtag());
+      delete
+          .getVersionsBuilder()
+          .setEpochSecond(
+              finding.occupant() == Occupant.NONE ? latestSecond : finding.getEpochSecond());
+      resolveDelete(new Finding(settled.withClaim(delete), finding.occupant(), finding.object()));
+    }
+
+    private void resolveDelete(Finding finding) {
+      SettledClaim settled = finding.settled();
       Claim claim = settled.claim();
-      if (occupant == Occupant.FOREIGN) {
-        postponeForForeignObject(settled);
-      } else if (occupant == Occupant.NONE
-          && claim.getAttemptCount() == 1
-          && context.monitor().isLagAlarmRaised()) {
-        // A store that is past its bound may show the object again, so the delete is repeated.
-        retry(settled, FileEntry.getDefaultInstance());
-      } else if (occupant == Occupant.NONE
+      if (finding.occupant() == Occupant.FOREIGN) {
+        // An object that is not newer may be a stale answer, behind which the released one remains.
+        if (finding.getEpochSecond() > claim.getVersions().getEpochSecond()) {
+          getDecision(settled).replacedKeys.add(settled.key());
+        } else {
+          postponeForForeignObject(settled);
+        }
+      } else if (finding.occupant() == Occupant.NONE
           && (claim.getAcknowledged() || !claim.getProblem().isEmpty())) {
-        getDecision(settled).verifiedDeletes.add(settled.key());
+        getDecision(settled).verifiedDeletes.add(settled);
       } else {
         if (claim.getAcknowledged()) {
           contradictedClaims.add(settled);
         }
+        Claim.Builder renewed = claim.toBuilder();
+        if (finding.occupant() == Occupant.EXPECTED) {
+          renewed.setEtag(finding.object().etag());
+        }
+        if (claim.getVersions().getEpochSecond() == 0) {
+          renewed
+              .getVersionsBuilder()
+              .setEpochSecond(
+                  finding.occupant() == Occupant.EXPECTED
+                      ? finding.getEpochSecond()
+                      : context.clock().getLastEpochSecond());
+        }
         // A key that looks absent is deleted too, or lag past the bound would leak its object.
-        retry(settled, FileEntry.getDefaultInstance());
+        retry(settled.withClaim(renewed), FileEntry.getDefaultInstance());
       }
     }
 
@@ -356,46 +484,71 @@ final class ClaimResolver {
     }
   }
 
-  private void switchToCopies(Transaction transaction, DirectoryView view, List<Finding> findings) {
-    Map<SlotKey, FileEntry> sources = new LinkedHashMap<>();
+  private void endDelete(Transaction transaction, SettledClaim settled) {
+    schema.locateOwned(settled.key()).delete(transaction);
+    if (StagingKeys.isNaturalKey(settled.key())) {
+      Claim claim = settled.claim();
+      context
+          .retained()
+          .retainVerified(
+              transaction,
+              settled.key(),
+              Math.max(
+                  getLatestOwnSecond(claim), claim.getVersions().getAnyBeforeEpochSecond() - 1));
+    }
+  }
+
+  private void switchToCopies(
+      Transaction transaction,
+      DirectoryView view,
+      List<Finding> findings,
+      Map<String, StoredRow> markers) {
+    Map<SlotKey, WorkRecorder.ReleasedFile> sources = new LinkedHashMap<>();
     for (Finding finding : findings) {
-      String name = finding.settled().claim().getWrite().getName();
-      sources.put(view.getSlotKey(name), view.getSlot(name).getEntry().getFile());
-      switchToCopy(transaction, view, finding);
+      String key = finding.settled().key();
+      Claim.Write write = finding.settled().claim().getWrite();
+      SlotKey slot = view.getSlotKey(write.getName());
+      boolean marker = write.getName().equals(Schema.MARKER_NAME);
+      if (marker) {
+        StoredRow source = markers.get(write.getSourceMarkerKey());
+        Schema.locateMarker(slot.directoryId(), key)
+            .put(
+                transaction,
+                MarkerFinder.describeMarker(finding.object()).setAdopted(source != null).build());
+        if (source != null) {
+          MarkerKeeper.releaseMarker(transaction, context.recorder(), source);
+        }
+      } else {
+        Entry entry = view.getSlot(write.getName()).getEntry();
+        view.requireUnchanged(transaction, write.getName());
+        transaction.relocateEntry(slot, moveToCopy(entry, finding));
+        sources.put(
+            slot,
+            new WorkRecorder.ReleasedFile(
+                entry.getFile(),
+                WorkRecorder.getKnownVersions(
+                        entry, view.directory().getRenameSecond(entry.getFile()))
+                    .build()));
+      }
+      if (marker || StagingKeys.isStagingKey(key)) {
+        context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
+      }
     }
     context.recorder().releaseFiles(transaction, sources);
   }
 
-  private void switchToCopy(Transaction transaction, DirectoryView view, Finding finding) {
-    String key = finding.settled().key();
-    String name = finding.settled().claim().getWrite().getName();
-    SlotKey slot = view.getSlotKey(name);
-    boolean marker = name.equals(Schema.MARKER_NAME);
-    if (marker) {
-      Schema.locateMarker(slot.directoryId(), key)
-          .put(transaction, Marker.newBuilder().setEtag(finding.etag()).build());
-    } else {
-      Entry entry = view.getSlot(name).getEntry();
-      view.requireUnchanged(transaction, name);
-      transaction.relocateEntry(
-          slot,
-          entry.toBuilder()
-              .setFile(
-                  entry.getFile().toBuilder()
-                      .setObjectKey(key)
-                      .setCopyEpochSecond(finding.lastModified().getEpochSecond())
-                      .setObjectEtag(getStoredEtag(entry.getFile(), finding)))
-              .build());
-    }
-    if (marker || StagingKeys.isStagingKey(key)) {
-      context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
-    }
-  }
-
-  /** At a staging key the ETag is always stored, which tells a copy from a client's upload. */
-  private static String getStoredEtag(FileEntry file, Finding finding) {
-    boolean redundant =
-        finding.etag().equals(file.getEtag()) && !StagingKeys.isStagingKey(finding.settled().key());
-    return redundant ? "" : finding.etag();
+  private static Entry moveToCopy(Entry entry, Finding finding) {
+    ObjectSummary copy = finding.object();
+    // At a staging key the ETag is always stored, which tells a copy from a client's upload.
+    boolean redundantEtag =
+        copy.etag().equals(entry.getFile().getEtag()) && !StagingKeys.isStagingKey(copy.key());
+    return entry.toBuilder()
+        .setFile(
+            entry.getFile().toBuilder()
+                .setObjectKey(copy.key())
+                .setCopyEpochSecond(finding.getEpochSecond())
+                .setObjectEtag(redundantEtag ? "" : copy.etag())
+                .clearRenameEpochSecond())
+        .build();
   }
 }

@@ -1,26 +1,35 @@
 package io.listguard.server.reconciler;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an import pick up objects that were deleted or overwritten in the bucket.
+ * Lets an import or a pending rename pick up objects that were deleted or overwritten in the
+ * bucket.
  *
- * <p>Invariant: an entry changes only if its object is at its natural key, two listings a lag bound
+ * <p>Invariant: an entry changes only if its object is at a natural key, two reads a lag bound
  * apart disagree with it, and its version is unchanged. No object is deleted. Lag past the bound
  * can deceive both listings, so an entry never changes to an older object, and an entry whose
  * object the reconciler wrote is reported instead of removed.
@@ -109,36 +118,89 @@ record DirectChanges(ReconcilerContext context) {
           transaction -> {
             suspect.row().delete(transaction);
             view.requireUnchanged(transaction, suspect.name());
-            applyChange(transaction, view, suspect.name(), object);
+            applyChange(transaction, view, suspect.name(), slot, object);
           });
     }
   }
 
   /** Returns whether {@code object} is older than the one that the entry refers to. */
   static boolean predatesEntry(ObjectSummary object, Slot slot) {
-    long copyEpochSecond = slot.getEntry().getFile().getCopyEpochSecond();
-    return object
-        .lastModified()
-        .isBefore(
-            copyEpochSecond == 0
-                ? Instant.ofEpochMilli(slot.getEntry().getModificationTimeMillis())
-                : Instant.ofEpochSecond(copyEpochSecond));
+    return object.lastModified().getEpochSecond() < WorkRecorder.getObjectSecond(slot.getEntry());
   }
 
-  /** Makes the file {@code name} follow its natural key, which has {@code object} or nothing. */
+  /**
+   * Returns the objects that replaced the sources of the renamed files {@code names} before their
+   * rename, when the store did not show them yet.
+   */
+  CompletableFuture<Map<String, ObjectSummary>> findReplacedSources(
+      DirectoryView view, List<String> names) {
+    Function<String, String> getSourceKey =
+        name -> view.getSlot(name).getEntry().getFile().getObjectKey();
+    Map<String, ObjectSummary> replacements = new ConcurrentSkipListMap<>();
+    return Futures.runAll(
+            Multimaps.index(
+                    Collections2.filter(
+                        names, name -> StagingKeys.isNaturalKey(getSourceKey.apply(name))),
+                    name -> Schema.getParentPrefix(getSourceKey.apply(name)))
+                .asMap()
+                .entrySet(),
+            siblings ->
+                context
+                    .probe()
+                    .observeKeys(
+                        siblings.getKey(), siblings.getValue().stream().map(getSourceKey).toList())
+                    .thenAccept(
+                        observation -> {
+                          for (String name : siblings.getValue()) {
+                            ObjectSummary object =
+                                observation.objects().get(getSourceKey.apply(name));
+                            Slot slot = view.getSlot(name);
+                            if (object != null
+                                && !matchesEntry(object, slot)
+                                && !predatesEntry(object, slot)
+                                && !followsRename(view, slot, object)) {
+                              replacements.put(name, object);
+                            }
+                          }
+                        }))
+        .thenApply(unused -> replacements);
+  }
+
+  /** Returns whether {@code object} was written at the old key of a file after its rename. */
+  private static boolean followsRename(DirectoryView view, Slot slot, ObjectSummary object) {
+    long renameSecond = view.directory().getRenameSecond(slot.getEntry().getFile());
+    return renameSecond != 0 && object.lastModified().getEpochSecond() > renameSecond;
+  }
+
+  /**
+   * Makes the file {@code name}, whose slot holds {@code current}, follow its object's key, which
+   * has {@code object} or nothing. A renamed file whose old key was written again has lost its
+   * bytes.
+   */
   void applyChange(
-      Transaction transaction, DirectoryView view, String name, @Nullable ObjectSummary object) {
+      Transaction transaction,
+      DirectoryView view,
+      String name,
+      Slot current,
+      @Nullable ObjectSummary object) {
     SlotKey slot = view.getSlotKey(name);
-    if (object != null) {
-      transaction.putEntry(slot, StoreView.toFile(object, ObjectMetadata.EMPTY));
+    FileEntry file = current.getEntry().getFile();
+    boolean renamed = !file.getObjectKey().equals(view.prefix() + name);
+    if (object != null && !(renamed && followsRename(view, current, object))) {
+      Entry.Builder entry = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
+      entry.getFileBuilder().setRenameEpochSecond(renamed ? file.getRenameEpochSecond() : 0);
+      transaction.putEntry(slot, entry.build());
     } else {
       if (view.merged()) {
-        transaction.putTombstone(slot);
+        long second = WorkRecorder.getObjectSecond(current.getEntry());
+        transaction.putTombstone(slot, new StoreTime(second, second).toRemoval(Removal.Kind.FILE));
       } else {
         // A tombstone would hide the object from later imports if the store showed it again.
         transaction.clearSlot(slot);
       }
-      context.schema().locateOwned(view.prefix() + name).delete(transaction);
+      context.schema().locateOwned(file.getObjectKey()).delete(transaction);
+    }
+    if (object == null || renamed) {
       context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
     }
   }

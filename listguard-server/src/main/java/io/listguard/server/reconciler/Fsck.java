@@ -42,6 +42,9 @@ public final class Fsck {
 
   private static final int PAGES_PER_PROGRESS_REPORT = 200;
 
+  /** The directories that only the store has may be the whole bucket. */
+  private static final int MAX_STORE_ONLY_PAGES = 2000;
+
   private final Connection connection;
   private final Consumer<Duration> sleeper;
   private final Consumer<String> progress;
@@ -58,8 +61,12 @@ public final class Fsck {
         new ArrayDeque<>(List.of(CheckRequest.newBuilder().setPath(path).build()));
     Map<CheckRequest, CheckResult> suspectPages = new LinkedHashMap<>();
     long entryCount = 0;
+    long storeOnlyPageCount = 0;
     for (long pageCount = 1; !pendingPages.isEmpty(); pageCount++) {
       CheckRequest page = pendingPages.pop();
+      if (page.getStoreOnly() && ++storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
+        continue;
+      }
       CheckResult result = checkPage(page.toBuilder().setIdle(idle));
       result.getNextRequestsList().forEach(pendingPages::push);
       entryCount += result.getEntryCount();
@@ -69,6 +76,11 @@ public final class Fsck {
       if (pageCount % PAGES_PER_PROGRESS_REPORT == 0) {
         progress.accept("Checked " + entryCount + " entries");
       }
+    }
+    if (storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
+      progress.accept(
+          "Skipped %d directories that only the store has, after %d pages of them. Import them, or check each by itself"
+              .formatted(storeOnlyPageCount - MAX_STORE_ONLY_PAGES, MAX_STORE_ONLY_PAGES));
     }
     Map<Finding, Boolean> findings =
         suspectPages.isEmpty() ? Map.of() : confirmFindings(path, suspectPages, repair);

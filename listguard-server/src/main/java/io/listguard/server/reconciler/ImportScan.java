@@ -16,13 +16,16 @@ import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Continues the scan of one prefix, and adopts what it shows under the observation rule.
@@ -50,7 +53,7 @@ final class ImportScan {
   private final ImportTask.Builder task;
   private final String prefix;
   private final boolean merged;
-  private final Instant cutoff;
+  private final long cutoff;
   private final Consumer<Transaction> precondition;
   private final ListRequest firstRequest;
   private StoredRow row;
@@ -59,14 +62,15 @@ final class ImportScan {
    * Creates a scan.
    *
    * @param merged false for a repeated import of an authoritative directory
-   * @param cutoff objects that the store dates later are another producer's, and are skipped
+   * @param cutoff objects that the store dates after this second are another producer's, and are
+   *     skipped
    */
   ImportScan(
       ReconcilerContext context,
       StoredRow row,
       String prefix,
       boolean merged,
-      Instant cutoff,
+      long cutoff,
       Consumer<Transaction> precondition) {
     this.context = context;
     this.row = row;
@@ -144,9 +148,7 @@ final class ImportScan {
   private CompletableFuture<Void> importBatch(Batch batch) {
     ListPage listing = batch.listing();
     String token = listing.nextContinuationToken();
-    List<ObjectSummary> objects = listing.objects().stream().filter(this::precedesCutoff).toList();
-    Map<String, Entry> children =
-        StoreView.getChildren(prefix, new ListPage(objects, listing.commonPrefixes(), token));
+    Map<String, Entry> children = StoreView.getChildren(prefix, listing);
     String lastKey = StoreProbe.getLastKey(listing);
     if (!lastKey.isEmpty()) {
       task.setResumeAfter(lastKey.substring(prefix.length()));
@@ -157,6 +159,7 @@ final class ImportScan {
     task.setScannedKeyCount(task.getScannedKeyCount() + listing.getKeyCount());
     return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))
         .thenCompose(unused -> merged ? completedFuture(null) : removeReferencedNames(children))
+        .thenCompose(unused -> removeFilteredNames(children, batch))
         .thenCompose(
             unused ->
                 token == null ? completedFuture(null) : findShadowingDirectories(children, lastKey))
@@ -165,7 +168,52 @@ final class ImportScan {
                 context
                     .adoptionLimiter()
                     .run(children.size(), () -> adoptUnindexedChildren(children, batch.since(), 0)),
-            context.scheduler());
+            context.scheduler())
+        .thenCompose(unused -> reportHiddenKeys(children, listing));
+  }
+
+  private CompletableFuture<Void> removeFilteredNames(Map<String, Entry> children, Batch batch) {
+    Predicate<String> isCandidate = key -> children.containsKey(StoreView.getName(prefix, key));
+    var candidates =
+        new ListPage(
+            batch.listing().objects().stream()
+                .filter(object -> isCandidate.test(object.key()))
+                .toList(),
+            batch.listing().commonPrefixes().stream().filter(isCandidate).toList(),
+            null);
+    return context
+        .filter()
+        .filterPage(candidates, cutoff, batch.since())
+        .thenAccept(
+            visible -> {
+              if (visible.getKeyCount() < candidates.getKeyCount()) {
+                children.clear();
+                children.putAll(StoreView.getChildren(prefix, visible));
+              }
+            });
+  }
+
+  /** Names what the import cannot add, and what it has added to an authoritative directory. */
+  private CompletableFuture<Void> reportHiddenKeys(Map<String, Entry> children, ListPage listing) {
+    Set<String> suspects = new LinkedHashSet<>(KeySightings.findSuspects(listing));
+    listing.objects().stream()
+        .map(ObjectSummary::key)
+        .filter(
+            key ->
+                children
+                    .getOrDefault(key.substring(prefix.length()), Entry.getDefaultInstance())
+                    .hasDirectory())
+        .forEach(suspects::add);
+    Stream<String> addedKeys =
+        merged
+            ? Stream.of()
+            : children.entrySet().stream()
+                .map(
+                    child ->
+                        prefix + child.getKey() + (child.getValue().hasDirectory() ? "/" : ""));
+    return CompletableFuture.allOf(
+        context.hiddenObjects().recordSuspects(suspects),
+        context.hiddenObjects().recordImported(addedKeys));
   }
 
   /**
@@ -187,10 +235,6 @@ final class ImportScan {
                   unused -> adoptUnindexedChildren(children, since, attempt + 1),
                   context.scheduler());
         });
-  }
-
-  private boolean precedesCutoff(ObjectSummary object) {
-    return !object.lastModified().isAfter(cutoff);
   }
 
   private CompletableFuture<Void> removeIndexedNames(Map<String, Entry> children) {
@@ -233,7 +277,9 @@ final class ImportScan {
                 child -> child.getValue().hasFile() && lastKey.startsWith(prefix + child.getKey()))
             .map(Map.Entry::getKey)
             .toList();
-    return Futures.mapAll(names, name -> context.namespace().getStoreView().lookUp(prefix + name))
+    return Futures.mapAll(
+            names,
+            name -> context.namespace().getStoreView().withCutoff(cutoff).lookUp(prefix + name))
         .thenAccept(
             entries -> {
               for (int i = 0; i < names.size(); i++) {
@@ -250,6 +296,17 @@ final class ImportScan {
     Transaction transaction = context.index().beginBackgroundTransaction();
     precondition.accept(transaction);
     StoredRow advanced = row.replace(transaction, task.build());
+    if (!merged) {
+      // The cutoff of a renamed ancestor applies to its old prefix.
+      long second = context.clock().estimateTime().latestSecond();
+      children.replaceAll(
+          (name, entry) ->
+              entry.hasDirectory()
+                  ? entry.toBuilder()
+                      .setDirectory(entry.getDirectory().toBuilder().setCutoffEpochSecond(second))
+                      .build()
+                  : entry);
+    }
     return context
         .namespace()
         .getOverlay()
@@ -289,24 +346,14 @@ final class ImportScan {
   }
 
   private CompletableFuture<Optional<StoredRow>> finishScan() {
-    List<String> markerKeys = MarkerKeeper.getMarkerKeys(prefix);
-    return context
-        .rows()
-        .findRows(markerKeys, context.schema()::locateOwned)
-        .thenCompose(
-            owned ->
-                Futures.mapAll(
-                    markerKeys.stream().filter(key -> !owned.containsKey(key)).toList(),
-                    context.probe()::findObject))
+    return new MarkerFinder(context.rows(), context.probe(), context.filter())
+        .findUnowned(prefix, cutoff)
         .thenCompose(
             markers -> {
               Transaction transaction = context.index().beginBackgroundTransaction();
               precondition.accept(transaction);
               row.requireUnchanged(transaction);
-              markers.stream()
-                  .flatMap(Optional::stream)
-                  .filter(this::precedesCutoff)
-                  .forEach(marker -> adoptMarker(transaction, marker));
+              markers.forEach(marker -> adoptMarker(transaction, marker));
               if (merged) {
                 transaction.markImported(task.getDirectoryId());
               }
@@ -318,6 +365,10 @@ final class ImportScan {
   private void adoptMarker(Transaction transaction, ObjectSummary marker) {
     context.schema().locateOwned(marker.key()).requireAbsent(transaction);
     MarkerKeeper.adoptMarker(
-        transaction, context.schema(), task.getDirectoryId(), marker.key(), marker.etag());
+        transaction,
+        context.schema(),
+        task.getDirectoryId(),
+        marker.key(),
+        MarkerFinder.describeMarker(marker));
   }
 }

@@ -2,17 +2,23 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Removal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -85,8 +91,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                 if (task.getRequestEpochSecond() == 0) {
                   long second = now.plus(context.config().clockMargin()).getEpochSecond() + 1;
                   dated.replaceRow(row, task.toBuilder().setRequestEpochSecond(second).build());
-                } else if (!now.minus(context.config().lagBound())
-                    .isBefore(Instant.ofEpochSecond(task.getRequestEpochSecond()))) {
+                } else if (!now.isBefore(getScanStart(task))) {
                   ready.add(row);
                 }
               }
@@ -96,6 +101,14 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                       unused -> Futures.runAll(ready, row -> limiter.run(() -> runImport(row))));
             },
             context.scheduler());
+  }
+
+  /** Returns when the store shows every object that precedes the task's request and its cutoff. */
+  private Instant getScanStart(ImportTask task) {
+    Instant afterCutoff =
+        Instant.ofEpochSecond(task.getCutoffEpochSecond() + 1).plus(context.config().clockMargin());
+    return Comparators.max(Instant.ofEpochSecond(task.getRequestEpochSecond()), afterCutoff)
+        .plus(context.config().lagBound());
   }
 
   private CompletableFuture<Void> runImport(StoredRow row) {
@@ -112,7 +125,10 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
   private CompletableFuture<Void> runHold(
       StoredRow row, ImportTask task, Optional<DirectoryView> view) {
     boolean inPlace = view.isPresent() && view.get().prefix().equals(task.getPrefix());
-    Instant cutoff = inPlace ? Instant.MAX : Instant.ofEpochSecond(task.getRequestEpochSecond());
+    long cutoff =
+        task.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF || inPlace
+            ? task.getCutoffEpochSecond()
+            : task.getRequestEpochSecond();
     Index index = context.index();
     return index
         .takeTimestamp()
@@ -131,7 +147,54 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                     : completedFuture(Optional.of(row)))
         .thenCompose(
             scanned ->
-                scanned.map(current -> endHold(current, task)).orElse(completedFuture(null)));
+                scanned
+                    .map(
+                        current ->
+                            retainTombstones(task)
+                                .thenCompose(
+                                    retained ->
+                                        retained ? endHold(current, task) : completedFuture(null)))
+                    .orElse(completedFuture(null)));
+  }
+
+  /**
+   * Lets the tombstones of a directory that was deleted as empty outlive it, because its prefix
+   * shows again if the store has other objects there. Returns false while a subdirectory is held,
+   * whose import they would hide.
+   */
+  private CompletableFuture<Boolean> retainTombstones(ImportTask task) {
+    if (!task.getRetainsTombstones()) {
+      return completedFuture(true);
+    }
+    return context
+        .rows()
+        .hasHoldBelow(task.getPrefix())
+        .thenCompose(
+            held ->
+                held
+                    ? completedFuture(false)
+                    : context.scanSlots(
+                        task.getDirectoryId(),
+                        /* tombstones= */ true,
+                        page -> retainPage(task, page).thenApply(unused -> true)));
+  }
+
+  private CompletableFuture<Void> retainPage(ImportTask task, List<NamedSlot> tombstones) {
+    Map<String, Long> objectSeconds = new LinkedHashMap<>();
+    Map<String, Long> prefixSeconds = new LinkedHashMap<>();
+    for (NamedSlot named : tombstones) {
+      Removal removal = named.getSlot().getRemoval();
+      String key = task.getPrefix() + named.getName();
+      objectSeconds.put(
+          key, Math.min(task.getCutoffEpochSecond(), Removals.getObjectSecond(removal)));
+      if (removal.getKind() != Removal.Kind.FILE) {
+        prefixSeconds.put(
+            key + "/", Math.min(task.getCutoffEpochSecond(), Removals.getSubtreeSecond(removal)));
+      }
+    }
+    return CompletableFuture.allOf(
+        context.retained().retainObjects(objectSeconds),
+        context.retained().retainPrefixes(prefixSeconds));
   }
 
   private CompletableFuture<Void> endHold(StoredRow row, ImportTask task) {
@@ -173,7 +236,12 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                 held
                     ? completedFuture(Optional.<StoredRow>empty())
                     : new ImportScan(
-                            context, row, prefix, view.merged(), Instant.MAX, view::requireUnmoved)
+                            context,
+                            row,
+                            prefix,
+                            view.merged(),
+                            view.merged() ? StoreRecords.NO_CUTOFF : StoreFilter.LATEST_CUTOFF,
+                            view::requireUnmoved)
                         .run())
         .thenCompose(
             scanned ->
@@ -217,6 +285,12 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                 .setDirectoryId(childId)
                 .setPrefix(prefixGetter.apply(named))
                 .setRequestEpochSecond(parent.getRequestEpochSecond())
+                .setCutoffEpochSecond(
+                    table == Table.HOLD
+                        ? IndexedDirectory.inheritCutoff(
+                            parent.getCutoffEpochSecond(),
+                            named.getSlot().getEntry().getDirectory())
+                        : StoreRecords.NO_CUTOFF)
                 .build();
         changes.add(
             row,

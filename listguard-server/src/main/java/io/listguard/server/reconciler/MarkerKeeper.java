@@ -5,8 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.Marker;
+import io.listguard.server.reconciler.proto.ReleasedVersions;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Transaction;
@@ -14,6 +18,7 @@ import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,21 +50,34 @@ final class MarkerKeeper {
   }
 
   static void adoptMarker(
-      Transaction transaction, Schema schema, long directoryId, String key, String etag) {
+      Transaction transaction, Schema schema, long directoryId, String key, Marker.Builder marker) {
     schema.locateOwned(key).putEmpty(transaction);
-    Schema.locateMarker(directoryId, key)
-        .put(transaction, Marker.newBuilder().setEtag(etag).setAdopted(true).build());
+    Schema.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
   }
 
   static void releaseMarker(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
     marker.delete(transaction);
+    String key = getObjectKey(marker);
+    Marker value = marker.parse(Marker.parser());
     recorder.releaseObjects(
         transaction,
         marker.address().partition(),
-        Map.of(getObjectKey(marker), marker.parse(Marker.parser()).getEtag()));
+        Map.of(key, value.getEtag()),
+        Map.of(key, ReleasedVersions.newBuilder().setEpochSecond(value.getEpochSecond()).build()));
   }
 
-  private static String getObjectKey(StoredRow marker) {
+  /** Returns {@code marker} as the source of a copy. */
+  static FileEntry toSource(StoredRow marker) {
+    Marker value = marker.parse(Marker.parser());
+    return FileEntry.newBuilder()
+        .setObjectKey(getObjectKey(marker))
+        .setEtag(value.getEtag())
+        .setObjectEtag(value.getEtag())
+        .setLength(value.getLength())
+        .build();
+  }
+
+  static String getObjectKey(StoredRow marker) {
     return Rows.getText(marker.address().key(), 1);
   }
 
@@ -81,7 +99,14 @@ final class MarkerKeeper {
             .thenCompose(
                 markers ->
                     needsMarker(view)
-                        .thenCompose(needed -> applyDecision(view, task, markers, needed)))
+                        .thenCompose(
+                            needed ->
+                                findMarkersToCopy(view, markers)
+                                    .thenCompose(
+                                        sources ->
+                                            sources.isEmpty()
+                                                ? applyDecision(view, task, markers, needed)
+                                                : copyMarker(view, task, sources.get(0)))))
             .thenRun(
                 () -> {
                   if (task == null) {
@@ -97,10 +122,95 @@ final class MarkerKeeper {
     if (view.prefix().isEmpty() || view.slots().values().stream().anyMatch(Slot::hasEntry)) {
       return completedFuture(false);
     }
-    return context
-        .namespace()
-        .getOverlay()
-        .isEmpty(view.directory().entry().getDirectory(), view.timestamp());
+    return context.namespace().getOverlay().isEmpty(view.directory(), view.timestamp());
+  }
+
+  /** Returns the markers that a rename left behind and that have content or user metadata. */
+  private CompletableFuture<List<StoredRow>> findMarkersToCopy(
+      DirectoryView view, List<StoredRow> markers) {
+    return Futures.filterAll(
+        markers,
+        row -> {
+          Marker marker = row.parse(Marker.parser());
+          if (!marker.getAdopted() || getMarkerKeys(view.prefix()).contains(getObjectKey(row))) {
+            return completedFuture(false);
+          }
+          return marker.getLength() > 0
+              ? completedFuture(true)
+              : context
+                  .probe()
+                  .findHead(getObjectKey(row))
+                  .thenApply(
+                      found ->
+                          found
+                              .filter(
+                                  head ->
+                                      head.summary().etag().equals(marker.getEtag())
+                                          && hasOwnData(head))
+                              .isPresent());
+        });
+  }
+
+  private static boolean hasOwnData(ObjectHead head) {
+    return head.summary().size() > 0
+        || !Set.of(ObjectWriter.STAMP_NAME).containsAll(head.metadata().userMetadata().keySet());
+  }
+
+  /**
+   * Starts the copy of {@code source}, whose switch queues the next task. A marker that is blocked
+   * moves to a staging key, as a file does, since it may itself block another.
+   */
+  private CompletableFuture<Void> copyMarker(
+      DirectoryView view, @Nullable PendingSlot task, StoredRow source) {
+    if (task == null) {
+      return queueTask(view, List.of());
+    }
+    String sourceKey = getObjectKey(source);
+    String markerKey =
+        getMarkerKeys(view.prefix())
+            .get(sourceKey.endsWith(DirectoryMarkers.LEGACY_SUFFIX) ? 1 : 0);
+    return isAvailable(markerKey)
+        .thenCompose(
+            available ->
+                context
+                    .probe()
+                    .findObject(markerKey)
+                    .thenCompose(
+                        existing -> {
+                          if (available
+                              && existing.isEmpty()
+                              && StoreProbe.isWithinKeyLimit(markerKey)) {
+                            return startMarkerCopy(view, task, source, markerKey);
+                          }
+                          if (StagingKeys.isNaturalKey(sourceKey)) {
+                            return startMarkerCopy(
+                                view,
+                                task,
+                                source,
+                                new StagingKeys(context.config().incarnation())
+                                    .createUnleasedKey(context.scheduler().getRandom()));
+                          }
+                          var changes = new ChangeBatch(context.index());
+                          if (available) {
+                            task.reportProblem(
+                                context,
+                                changes,
+                                existing.isEmpty()
+                                    ? Problems.describeLongKey(markerKey)
+                                    : Problems.describeForeignObject(markerKey));
+                          }
+                          return changes.commit();
+                        }));
+  }
+
+  private CompletableFuture<Void> startMarkerCopy(
+      DirectoryView view, PendingSlot task, StoredRow source, String key) {
+    ClaimAttempt write =
+        ClaimAttempt.createWrite(context, view, Schema.MARKER_NAME, key, task.row()::delete);
+    Claim.Builder claim = write.claim().toBuilder();
+    claim.getWriteBuilder().setSourceMarkerKey(getObjectKey(source));
+    var attempt = new ClaimAttempt(key, claim.build(), toSource(source), write.change());
+    return sender.startAttempts(List.of(List.of(attempt)), view::requireUnmoved).thenRun(() -> {});
   }
 
   private CompletableFuture<Void> applyDecision(

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.listguard.objectstore.ListPage;
-import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.CheckRequest;
@@ -25,7 +24,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,22 +42,34 @@ final class PageCheck {
   private final ReconcilerContext context;
   private final CheckRequest request;
   private final DirectoryView view;
-  private final CheckResult.Builder result = CheckResult.newBuilder();
+  private final StoreKeyCheck storeKeys;
+  private final CheckResult.Builder result;
   private final Set<Finding> findingsToRepair;
   private final ChangeBatch repairs;
 
-  private PageCheck(ReconcilerContext context, CheckRequest request, DirectoryView view) {
+  private PageCheck(
+      ReconcilerContext context,
+      CheckRequest request,
+      DirectoryView view,
+      StoreKeyCheck storeKeys,
+      CheckResult.Builder result) {
+    this.storeKeys = storeKeys;
+    this.result = result;
     this.context = context;
     this.request = request;
     this.view = view;
     findingsToRepair = new HashSet<>(request.getFindingsToRepairList());
     repairs = new ChangeBatch(context.index(), view::requireUnmoved);
-    result.setRecheckDelayMillis(context.config().getSettleTime().toMillis());
   }
 
-  /** Returns an empty result if the path is not an indexed directory. */
+  /** Returns an empty result if the path is not a directory. */
   static CompletableFuture<CheckResult> checkPage(ReconcilerContext context, CheckRequest request) {
     NamespacePath path = NamespacePath.parse(request.getPath());
+    var result =
+        CheckResult.newBuilder().setRecheckDelayMillis(context.config().getSettleTime().toMillis());
+    var storeKeys =
+        new StoreKeyCheck(
+            context.probe(), context.filter(), context.hiddenObjects().finder(), request, result);
     return context
         .index()
         .takeTimestamp()
@@ -70,21 +80,30 @@ final class PageCheck {
                     .getPaths()
                     .locate(path, timestamp)
                     .thenCompose(
-                        location ->
-                            location instanceof Location.Directory found
-                                ? context.readSlots(found.directory(), List.of(), timestamp)
-                                : completedFuture(Optional.<DirectoryView>empty())))
-        .thenCompose(
-            view ->
-                view.isPresent()
-                    ? new PageCheck(context, request, view.get()).run()
-                    : completedFuture(CheckResult.getDefaultInstance()));
+                        location -> {
+                          if (location instanceof Location.Directory found) {
+                            return context
+                                .readSlots(found.directory(), List.of(), timestamp)
+                                .thenCompose(
+                                    view ->
+                                        new PageCheck(
+                                                context,
+                                                request,
+                                                view.orElseThrow(),
+                                                storeKeys,
+                                                result)
+                                            .run());
+                          }
+                          return location instanceof Location.Unindexed unindexed
+                              ? storeKeys.checkStoreOnlyPage(unindexed.key() + "/")
+                              : completedFuture(null);
+                        }))
+        .thenApply(unused -> result.build());
   }
 
-  private CompletableFuture<CheckResult> run() {
+  private CompletableFuture<Void> run() {
     return (request.getStorePage() ? checkStorePage() : checkEntryPage())
-        .thenCompose(unused -> repairs.commit())
-        .thenApply(unused -> result.build());
+        .thenCompose(unused -> repairs.commit());
   }
 
   private CompletableFuture<Void> checkEntryPage() {
@@ -202,34 +221,21 @@ final class PageCheck {
       addFinding(
           object == null ? Finding.Kind.MISSING_OBJECT : Finding.Kind.REPLACED_OBJECT,
           file,
-          getObjectKey(file).equals(getNaturalKey(file))
+          StagingKeys.isNaturalKey(getObjectKey(file))
                   && (object == null || !DirectChanges.predatesEntry(object, file.getSlot()))
               ? transaction ->
-                  new DirectChanges(context).applyChange(transaction, view, file.getName(), object)
+                  new DirectChanges(context)
+                      .applyChange(transaction, view, file.getName(), file.getSlot(), object)
               : null);
     }
   }
 
   private CompletableFuture<Void> checkStorePage() {
     String prefix = view.getHiddenPrefix();
-    if (!StoreProbe.isWithinKeyLimit(prefix)) {
-      return completedFuture(null);
-    }
-    return context
-        .probe()
-        .listPage(
-            ListRequest.ofDirectory(prefix)
-                .withContinuationToken(Strings.emptyToNull(request.getCursor())))
+    return storeKeys
+        .listPage(prefix)
         .thenCompose(
             page -> {
-              String token = page.nextContinuationToken();
-              if (token != null) {
-                result
-                    .addNextRequestsBuilder()
-                    .setPath(request.getPath())
-                    .setStorePage(true)
-                    .setCursor(token);
-              }
               Map<String, Entry> children = StoreView.getChildren(prefix, page);
               return context
                   .index()
@@ -239,7 +245,8 @@ final class PageCheck {
                       children.keySet(),
                       view.timestamp(),
                       view.timestamp())
-                  .thenCompose(read -> checkStoreChildren(page, children, read.slots()));
+                  .thenCompose(read -> checkStoreChildren(page, children, read.slots()))
+                  .thenCompose(unused -> storeKeys.checkUnshownKeys(page, view.merged()));
             });
   }
 
@@ -253,6 +260,9 @@ final class PageCheck {
       boolean storeDecides = view.merged() && named.getSlot().getVersion() == 0;
       Entry shown =
           storeDecides ? requireNonNull(children.get(named.getName())) : named.getSlot().getEntry();
+      if (storeDecides && shown.hasDirectory()) {
+        storeKeys.addStoreOnlyDirectory(named.getName());
+      }
       if (shown.hasDirectory() && objectKeys.contains(key)) {
         shadowed.put(key, named);
       } else if (!shown.hasDirectory() && !shown.hasFile()) {
@@ -295,6 +305,10 @@ final class PageCheck {
             .setVersion(version)
             .build();
     result.addFindings(finding);
+    if (kind == Finding.Kind.UNINDEXED_OBJECT || kind == Finding.Kind.SHADOWED_OBJECT) {
+      context.probe().sightings().addSuspect(getNaturalKey(named));
+      context.probe().sightings().addSuspect(getNaturalKey(named) + "/");
+    }
     if (repair != null && findingsToRepair.contains(finding)) {
       repairs.add(
           context.schema().getPartition(view.prefix()),

@@ -10,7 +10,6 @@ import com.google.common.math.IntMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
-import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -25,7 +24,6 @@ import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Periodic;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +50,11 @@ public final class Reconciler implements AutoCloseable {
   private static final Duration MAX_DIRECTORY_SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MIN_SCAN_STAGGER = Duration.ofMillis(500);
 
+  /**
+   * The golden ratio of a second, which spreads the readings of the store's clock evenly over one.
+   */
+  private static final Duration CLOCK_PHASE_STEP = Duration.ofMillis(618);
+
   private final ReconcilerContext context;
   private final IntPredicate isLeader;
   private final LeaseService leases;
@@ -65,39 +68,41 @@ public final class Reconciler implements AutoCloseable {
    * Creates the reconciler of one node.
    *
    * @param listener the listener of {@code namespace}
-   * @param store should retry transient failures for a few seconds
    * @param isLeader whether this node leads a partition
    */
   public Reconciler(
-      ReconcilerListener listener,
-      NamespaceService namespace,
-      ObjectStore store,
-      IntPredicate isLeader,
-      MeterRegistry metrics) {
-    WorkRecorder recorder = listener.getRecorder();
+      ReconcilerListener listener, NamespaceService namespace, IntPredicate isLeader) {
+    WorkRecorder recorder = listener.recorder;
     Scheduler scheduler = recorder.scheduler();
+    var hidden =
+        new HiddenObjectRegistry(
+            recorder.index(),
+            listener.rows,
+            new HiddenObjectFinder(namespace, listener.rows, listener.probe),
+            listener.probe.sightings(),
+            listener.monitor);
     context =
         new ReconcilerContext(
             scheduler,
             recorder.config(),
             namespace,
             recorder.index(),
-            store,
+            listener.probe.store(),
             recorder.schema(),
             recorder,
-            new RowFinder(scheduler, recorder.index(), recorder.schema()),
-            new StoreProbe(
-                scheduler,
-                store,
-                new ConcurrencyLimiter(scheduler, recorder.config().maxStoreRequests())),
-            new StoreClock(scheduler, store),
-            new ReconcilerMonitor(scheduler, metrics),
+            listener.rows,
+            listener.probe,
+            listener.clock,
+            listener.monitor,
+            listener.retained,
+            listener.filter,
+            hidden,
             Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build(),
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES),
             new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS),
             new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT));
     this.isLeader = isLeader;
-    leases = listener.getLeases();
+    leases = listener.leases;
     surveyor = new WorkSurveyor(context);
     ownership = new BucketOwnership(context);
     importer = new Importer(context, new DirectChanges(context));
@@ -155,6 +160,7 @@ public final class Reconciler implements AutoCloseable {
     runPeriodically(shortInterval, directoryScanner::startScans);
     runPeriodically(shortInterval, createImportScanner()::startScans);
     startStaggeredScans(requireOwnership(fileHandlers));
+    startStoreChecks(shortInterval);
     int sweepingPartition = context.index().getPartitionCount() - 1;
     runPeriodically(
         config.leaseDuration().dividedBy(2),
@@ -162,6 +168,41 @@ public final class Reconciler implements AutoCloseable {
             isDriver(sweepingPartition) && ownership.isRecentlyVerified()
                 ? staging.sweepAbandoned()
                 : completedFuture(null));
+  }
+
+  /** Starts the work that reads the store and changes nothing in it. */
+  private void startStoreChecks(Duration shortInterval) {
+    ReconcilerConfig config = context.config();
+    runPeriodically(
+        config.lagBound().plus(CLOCK_PHASE_STEP),
+        () -> context.clock().readTime().thenRun(() -> {}));
+    runPeriodically(shortInterval, context.hiddenObjects()::recordSightings);
+    runPeriodically(
+        Comparators.max(shortInterval, config.lagBound().dividedBy(2)),
+        () -> {
+          if (isDriver(Schema.GLOBAL_PARTITION)) {
+            return context.hiddenObjects().recheckRows();
+          }
+          context.monitor().setHiddenObjects(List.of());
+          return completedFuture(null);
+        });
+    var sweeper =
+        new RetainedTombstoneSweeper(
+            context.retained(), context.probe(), context.filter(), config.tombstoneRetention());
+    Duration interval = config.getSweepInterval();
+    for (int partition : context.schema().getPartitions()) {
+      context
+          .scheduler()
+          .schedule(
+              interval.multipliedBy(partition + 1).dividedBy(context.schema().partitionCount()),
+              () ->
+                  runPeriodically(
+                      interval,
+                      () ->
+                          isDriver(partition)
+                              ? sweeper.sweepPartition(partition)
+                              : completedFuture(null)));
+    }
   }
 
   /** Only the handlers pause, so that the scans still measure the backlog during a store outage. */
@@ -232,7 +273,17 @@ public final class Reconciler implements AutoCloseable {
 
   /** Fails if another cluster may guard the bucket, or a restore is unfinished. */
   public CompletableFuture<Void> checkBucketOwnership() {
-    return ownership.requireNoConflict();
+    // A delete or rename is dated by the store's clock. The ownership check shows that the store
+    // was reachable.
+    return ownership
+        .requireNoConflict()
+        .thenCompose(
+            unused ->
+                Futures.recover(
+                    context.clock().awaitFirstReading(),
+                    ObjectStoreException.class,
+                    failure ->
+                        CompletableFuture.failedFuture(StoreView.toRequestException(failure))));
   }
 
   /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */
@@ -285,6 +336,15 @@ public final class Reconciler implements AutoCloseable {
               .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
               .thenCompose(unused -> readBacklog(request.getStartImport()))
               .thenApply(response::setBacklog);
+      case GET_HIDDEN_OBJECTS ->
+          context
+              .hiddenObjects()
+              .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))
+              .thenApply(response::setHiddenObjects);
+      case DELETE_UNLISTED ->
+          new UnlistedDeleter(context.namespace(), context.retained(), context.clock())
+              .deleteUnlisted(request.getDeleteUnlisted())
+              .thenApply(response::setFoundUnlisted);
       case CHECK -> PageCheck.checkPage(context, request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");

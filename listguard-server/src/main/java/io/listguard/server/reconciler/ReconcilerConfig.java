@@ -20,6 +20,7 @@ public record ReconcilerConfig(
     Duration copyDelay,
     Duration temporaryCopyDelay,
     Duration deleteGrace,
+    Duration tombstoneRetention,
     Duration leaseDuration,
     Duration ownershipGrace,
     int maxStoreRequests,
@@ -52,6 +53,13 @@ public record ReconcilerConfig(
           100,
           10_000_000,
           "How long open readers can still read a released object, in percent of the lag bound.");
+  private static final Setting<Integer> TOMBSTONE_RETENTION =
+      Setting.ofInt(
+          "reconciler.tombstone-retention-percent",
+          24_000,
+          100,
+          10_000_000,
+          "How long a deleted object stays hidden after its delete was verified, in case the store shows it again, in percent of the lag bound.");
   private static final Setting<Integer> LEASE_DURATION =
       Setting.ofInt(
           "reconciler.upload-lease-percent",
@@ -108,6 +116,7 @@ public record ReconcilerConfig(
           COPY_DELAY,
           TEMPORARY_COPY_DELAY,
           DELETE_GRACE,
+          TOMBSTONE_RETENTION,
           LEASE_DURATION,
           OWNERSHIP_GRACE,
           CLOCK_MARGIN,
@@ -129,6 +138,7 @@ public record ReconcilerConfig(
         scale.apply(COPY_DELAY),
         scale.apply(TEMPORARY_COPY_DELAY),
         scale.apply(DELETE_GRACE),
+        scale.apply(TOMBSTONE_RETENTION),
         Comparators.max(MIN_LEASE_DURATION, scale.apply(LEASE_DURATION)),
         Comparators.max(MIN_REQUEST_WINDOW, settings.get(OWNERSHIP_GRACE)),
         settings.get(MAX_STORE_REQUESTS),
@@ -164,6 +174,16 @@ public record ReconcilerConfig(
         .plus(getRequestWindow())
         .plus(getSettleTime())
         .plus(getScanInterval().multipliedBy(2));
+  }
+
+  /** Returns the latest date of an object that a request with the deadline {@code second} wrote. */
+  long getLatestWriteSecond(long second) {
+    return second + longestRequest.plus(clockMargin).toSeconds() + 1;
+  }
+
+  /** Returns the interval between sweeps of the retained tombstones. */
+  Duration getSweepInterval() {
+    return Comparators.max(getScanInterval(), tombstoneRetention.dividedBy(8));
   }
 
   /** Returns the interval between scans of the tables that have a row per file. */

@@ -1,22 +1,57 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
+import io.listguard.server.namespace.StoreTime;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Removal;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 
-/** The part of the reconciler that runs inside the transactions of clients. */
+/** The part of the reconciler that runs inside the requests of clients. */
 public final class ReconcilerListener implements NamespaceListener {
-  private final WorkRecorder recorder;
-  private final LeaseService leases;
+  final WorkRecorder recorder;
+  final LeaseService leases;
+  final RowFinder rows;
+  final StoreProbe probe;
+  final StoreClock clock;
+  final ReconcilerMonitor monitor;
+  final RetainedTombstones retained;
+  final StoreFilter filter;
 
-  public ReconcilerListener(Scheduler scheduler, Index index, ReconcilerConfig config) {
-    recorder = new WorkRecorder(scheduler, index, new Schema(index.getPartitionCount()), config);
+  /** {@code store} should retry transient failures for a few seconds. */
+  public ReconcilerListener(
+      Scheduler scheduler,
+      Index index,
+      ObjectStore store,
+      ReconcilerConfig config,
+      MeterRegistry metrics) {
+    var schema = new Schema(index.getPartitionCount());
+    var sightings = new KeySightings();
+    recorder = new WorkRecorder(scheduler, index, schema, config);
     leases = new LeaseService(scheduler, index, config);
+    rows = new RowFinder(scheduler, index, schema);
+    probe =
+        new StoreProbe(
+            scheduler,
+            store,
+            new ConcurrencyLimiter(scheduler, config.maxStoreRequests()),
+            sightings);
+    clock = new StoreClock(scheduler, store, config.clockMargin());
+    monitor = new ReconcilerMonitor(scheduler, metrics);
+    retained = new RetainedTombstones(index, rows);
+    filter = new StoreFilter(scheduler, store, retained, monitor, sightings);
   }
 
   @Override
@@ -34,11 +69,27 @@ public final class ReconcilerListener implements NamespaceListener {
     recorder.recordChange(transaction, change);
   }
 
-  WorkRecorder getRecorder() {
-    return recorder;
+  @Override
+  public StoreTime estimateStoreTime() {
+    return clock.estimateTime();
   }
 
-  LeaseService getLeases() {
-    return leases;
+  @Override
+  public CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since) {
+    KeySightings.findSuspects(page).forEach(probe.sightings()::addSuspect);
+    return filter.filterPage(page, cutoffSecond, since);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasProtectedMarker(
+      DirectoryEntry directory, Removal.Kind kind, long timestamp) {
+    return Futures.recover(
+        new MarkerFinder(rows, probe, filter)
+            .findMarkers(directory, timestamp)
+            .thenApply(
+                markers ->
+                    markers.stream().anyMatch(marker -> MarkerFinder.isProtected(marker, kind))),
+        ObjectStoreException.class,
+        failure -> CompletableFuture.failedFuture(StoreView.toRequestException(failure)));
   }
 }

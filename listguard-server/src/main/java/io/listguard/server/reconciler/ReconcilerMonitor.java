@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -75,6 +76,7 @@ final class ReconcilerMonitor {
   private final Counter lagViolations;
   private final Alarm lagAlarm = new Alarm(LAG_ALARM_DURATION);
   private final Alarm storeAlarm = new Alarm(STORE_ALARM_DURATION);
+  private volatile List<String> hiddenKeys = List.of();
   private volatile BiConsumer<String, Boolean> storeChangeObserver = (key, exists) -> {};
 
   ReconcilerMonitor(Scheduler scheduler, MeterRegistry metrics) {
@@ -96,6 +98,7 @@ final class ReconcilerMonitor {
         "listguard.reconciler.backlog.age.seconds",
         this,
         monitor -> (double) monitor.getStatus().getBacklogAgeSeconds());
+    metrics.gauge("listguard.hidden.objects", this, monitor -> (double) monitor.hiddenKeys.size());
     metrics.gauge(
         "listguard.reconciler.problems",
         this,
@@ -118,8 +121,8 @@ final class ReconcilerMonitor {
     storeChangeObserver.accept(key, exists);
   }
 
-  boolean isLagAlarmRaised() {
-    return lagAlarm.isRaised();
+  void setHiddenObjects(List<String> keys) {
+    hiddenKeys = keys;
   }
 
   void reportLagViolation(String observation) {
@@ -165,6 +168,7 @@ final class ReconcilerMonitor {
         .setPrunedTombstoneCount(
             (long) requireNonNull(eventCounters.get(Event.PRUNED_TOMBSTONE)).count())
         .setLagViolationCount((long) lagViolations.count())
+        .setHiddenObjectCount(hiddenKeys.size())
         .build();
   }
 
@@ -172,6 +176,12 @@ final class ReconcilerMonitor {
     Backlog backlog = status.setReconciler(getStatus()).getReconciler().getBacklog();
     lagAlarm.addTo(status);
     storeAlarm.addTo(status);
+    List<String> hidden = hiddenKeys;
+    if (!hidden.isEmpty()) {
+      status.addWarnings(
+          "The bucket has at least %d hidden objects, which no listing shows, such as '%s'. Run 'listguard fsck' for their names"
+              .formatted(hidden.size(), hidden.get(0)));
+    }
     if (backlog.getProblemCount() > 0) {
       status.addWarnings(
           backlog.getProblemCount()

@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -14,9 +15,9 @@ import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.proto.RowQuery;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,22 +95,42 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
         .thenApply(RowFinder::mergeMaps);
   }
 
-  /**
-   * Returns the ownership rows of the sibling {@code keys}, with one query if their range has none.
-   */
   CompletableFuture<Map<String, StoredRow>> findOwned(Collection<String> keys) {
-    if (keys.size() < MIN_RANGE_CHECK_KEY_COUNT) {
-      return findRows(keys, schema::locateOwned);
+    return findSparseRows(keys, schema::locateOwned);
+  }
+
+  /**
+   * As {@link #findRows}, with one query for each partition if the range of its items has no row.
+   */
+  <T> CompletableFuture<Map<T, StoredRow>> findSparseRows(
+      Collection<T> items, Function<T, RowAddress> locator) {
+    if (items.size() < MIN_RANGE_CHECK_KEY_COUNT) {
+      return findRows(items, locator);
     }
-    RowAddress first = schema.locateOwned(Collections.min(keys, Rows::compareText));
-    ByteString lastKey = Schema.getOwnedKey(Collections.max(keys, Rows::compareText));
-    return runQueries(
-            first.partition(), List.of(createRangeQuery(first.key(), getSuccessor(lastKey), 1)))
-        .thenCompose(
-            results ->
-                results.get(0).isEmpty()
-                    ? completedFuture(Map.of())
-                    : findRows(keys, schema::locateOwned));
+    Map<Integer, Map<T, RowAddress>> groups = new TreeMap<>();
+    for (T item : items) {
+      RowAddress address = locator.apply(item);
+      groups
+          .computeIfAbsent(address.partition(), unused -> new LinkedHashMap<>())
+          .put(item, address);
+    }
+    return Futures.mapAll(
+            groups.entrySet(),
+            group -> {
+              Collection<ByteString> keys =
+                  Collections2.transform(group.getValue().values(), RowAddress::key);
+              Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+              RowQuery span =
+                  createRangeQuery(
+                      Collections.min(keys, order), getSuccessor(Collections.max(keys, order)), 1);
+              return runQueries(group.getKey(), List.of(span))
+                  .thenCompose(
+                      results ->
+                          results.get(0).isEmpty()
+                              ? completedFuture(Map.<T, StoredRow>of())
+                              : findRows(group.getValue().keySet(), locator));
+            })
+        .thenApply(RowFinder::mergeMaps);
   }
 
   /** Finds the ownership row of each item's object: in its likely partition, or else in any. */
@@ -154,15 +175,27 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
    * so the ancestors are read from the top down.
    */
   CompletableFuture<Boolean> isHeld(String prefix) {
-    List<RowQuery> queries = new ArrayList<>();
-    for (int end = prefix.indexOf('/'); end >= 0; end = prefix.indexOf('/', end + 1)) {
-      queries.add(
-          createRangeQuery(Schema.newImportKey(Table.HOLD, prefix.substring(0, end + 1)), 1));
-    }
+    List<RowQuery> queries =
+        Schema.getDirectoryPrefixes(prefix).stream()
+            .map(ancestor -> createRangeQuery(Schema.newImportKey(Table.HOLD, ancestor), 1))
+            .toList();
     return queries.isEmpty()
         ? completedFuture(false)
         : runQueries(Schema.GLOBAL_PARTITION, queries)
             .thenApply(results -> !results.stream().allMatch(List::isEmpty));
+  }
+
+  /**
+   * Returns whether a hold covers a subdirectory of {@code prefix} and not {@code prefix} itself.
+   */
+  CompletableFuture<Boolean> hasHoldBelow(String prefix) {
+    RowQuery query =
+        createRangeQuery(
+            Schema.newImportKey(Table.HOLD, prefix).buildPrefixEnd(),
+            Table.HOLD.newKey().add(prefix).buildPrefixEnd(),
+            1);
+    return runQueries(Schema.GLOBAL_PARTITION, List.of(query))
+        .thenApply(results -> !results.get(0).isEmpty());
   }
 
   /**

@@ -10,6 +10,7 @@ import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,8 +32,30 @@ record Schema(int partitionCount) {
     return objectKey.substring(0, objectKey.lastIndexOf('/') + 1);
   }
 
+  /** Returns the part of {@code objectKey} after its parent prefix. */
+  static String getLastName(String objectKey) {
+    return objectKey.substring(objectKey.lastIndexOf('/') + 1);
+  }
+
   List<Integer> getPartitions() {
     return IntStream.range(0, partitionCount).boxed().toList();
+  }
+
+  /**
+   * Returns the prefix in whose delimited listing {@code key}, an object or common prefix, has a
+   * name.
+   */
+  static String getListingPrefix(String key) {
+    return key.substring(0, key.lastIndexOf('/', key.length() - 2) + 1);
+  }
+
+  /** Returns the prefixes of {@code key} that end in a slash, shortest first. */
+  static List<String> getDirectoryPrefixes(String key) {
+    List<String> prefixes = new ArrayList<>();
+    for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
+      prefixes.add(key.substring(0, end + 1));
+    }
+    return prefixes;
   }
 
   /** Returns the partition of the claim on {@code objectKey}. */
@@ -44,13 +67,40 @@ record Schema(int partitionCount) {
     return Math.floorMod(hash, partitionCount);
   }
 
-  /** The separator keeps the files of a directory apart from those of its subdirectories. */
   static ByteString getOwnedKey(String objectKey) {
+    return getSiblingOrderKey(Table.OWNED_OBJECT, objectKey);
+  }
+
+  /** The separator keeps the files of a directory apart from those of its subdirectories. */
+  private static ByteString getSiblingOrderKey(Table table, String objectKey) {
     String prefix = getParentPrefix(objectKey);
-    return Table.OWNED_OBJECT
-        .newKey()
-        .add(prefix + SEPARATOR + objectKey.substring(prefix.length()))
-        .build();
+    return table.newKey().add(prefix + SEPARATOR + objectKey.substring(prefix.length())).build();
+  }
+
+  /** Locates the retained tombstone of an object, in the partition of its claim. */
+  RowAddress locateRetainedObject(String objectKey) {
+    return new RowAddress(
+        getPartition(objectKey), getSiblingOrderKey(Table.RETAINED_TOMBSTONE, objectKey));
+  }
+
+  /** Locates the retained tombstone of a directory, in the same partition as its ancestors'. */
+  RowAddress locateRetainedPrefix(String prefix) {
+    return new RowAddress(
+        getPartition(prefix.substring(0, prefix.indexOf('/') + 1)),
+        Table.RETAINED_TOMBSTONE.newKey().add(SEPARATOR + prefix).build());
+  }
+
+  static boolean isRetainedPrefix(StoredRow retained) {
+    return Rows.getText(retained.address().key(), 0).endsWith("/");
+  }
+
+  /** Returns the object key or the prefix of a retained tombstone. */
+  static String getRetainedKey(StoredRow retained) {
+    return Rows.getText(retained.address().key(), 0).replace(SEPARATOR, "");
+  }
+
+  static RowAddress locateHidden(String key) {
+    return new RowAddress(GLOBAL_PARTITION, Table.HIDDEN_OBJECT.newKey().add(key).build());
   }
 
   /** Not for a client's staging key, whose row is in the partition that committed the file. */

@@ -32,7 +32,8 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /** Checks many keys with few LIST requests, skipping the ranges between them. */
-record StoreProbe(Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter) {
+record StoreProbe(
+    Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter, KeySightings sightings) {
 
   /** A page has this many keys for each target that the previous page covered. */
   private static final int KEYS_PER_TARGET = 32;
@@ -123,6 +124,9 @@ record StoreProbe(Scheduler scheduler, ObjectStore store, ConcurrencyLimiter lim
                           page.commonPrefixes().stream()
                               .filter(remaining::contains)
                               .forEach(observation.prefixes()::add);
+                          page.streamKeys()
+                              .filter(key -> !remaining.contains(key))
+                              .forEach(sightings::addSibling);
                           String lastKey = getLastKey(page);
                           Set<String> covered = remaining.headSet(lastKey, true);
                           ListRequest request = first.withMaxKeys(getPageSize(covered.size()));

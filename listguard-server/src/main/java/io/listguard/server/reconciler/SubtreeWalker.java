@@ -7,9 +7,10 @@ import com.google.common.collect.Multimaps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.reconciler.proto.DirectoryTask;
+import io.listguard.server.reconciler.proto.Marker;
+import io.listguard.server.reconciler.proto.ReleasedVersions;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Layout;
@@ -17,6 +18,7 @@ import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.transaction.proto.Removal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,21 +119,24 @@ record SubtreeWalker(
     if (entry.hasDirectory()) {
       context
           .recorder()
-          .addDirectoryTask(
-              transaction,
-              Table.MOVED_DIRECTORY,
-              entry.getDirectory(),
-              view.prefix() + key.name() + "/",
-              delay);
+          .addMovedDirectory(
+              transaction, entry.getDirectory(), view.prefix() + key.name() + "/", delay);
     } else {
       context.recorder().addSlotTask(transaction, key, delay);
       WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, named.getSlot());
     }
   }
 
+  /**
+   * The entries of a directory that was deleted as empty are objects that the store did not list
+   * yet, and that its hold has imported since. Nobody asked to delete them, so they return to the
+   * store.
+   */
   private void purgeSlots(
-      Transaction transaction, long directoryId, String prefix, List<NamedSlot> slots) {
-    Map<SlotKey, FileEntry> files = new LinkedHashMap<>();
+      Transaction transaction, long directoryId, DirectoryTask task, List<NamedSlot> slots) {
+    Removal removal = task.getRemoval();
+    boolean nonRecursive = Removals.isNonRecursive(removal);
+    Map<SlotKey, WorkRecorder.ReleasedFile> files = new LinkedHashMap<>();
     for (NamedSlot named : slots) {
       var key = new SlotKey(directoryId, named.getName());
       Entry entry = named.getSlot().getEntry();
@@ -141,17 +146,35 @@ record SubtreeWalker(
         PathResolver.deleteLink(transaction, entry.getDirectory().getDirectoryId());
         context
             .recorder()
-            .addDirectoryTask(
+            .addDeletedDirectory(
                 transaction,
-                Table.DELETED_DIRECTORY,
                 entry.getDirectory(),
-                prefix + key.name() + "/",
-                Duration.ZERO);
+                task.getPrefix() + key.name() + "/",
+                nonRecursive
+                    ? removal.toBuilder().setKind(Removal.Kind.EMPTIED_PARENT).build()
+                    : removal);
+      } else if (entry.hasFile() && nonRecursive) {
+        context.schema().locateOwned(entry.getFile().getObjectKey()).delete(transaction);
       } else if (entry.hasFile()) {
-        files.put(key, entry.getFile());
+        ReleasedVersions.Builder versions =
+            WorkRecorder.getKnownVersions(entry, entry.getFile().getRenameEpochSecond());
+        if (Removals.isDated(removal)
+            && entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())) {
+          versions.setAnyBeforeEpochSecond(removal.getLatestEpochSecond() + 1);
+        }
+        files.put(key, new WorkRecorder.ReleasedFile(entry.getFile(), versions.build()));
       }
     }
     context.recorder().releaseFiles(transaction, files);
+  }
+
+  private void purgeMarker(Transaction transaction, StoredRow marker, Removal removal) {
+    if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())) {
+      marker.delete(transaction);
+      context.schema().locateOwned(MarkerKeeper.getObjectKey(marker)).delete(transaction);
+    } else {
+      MarkerKeeper.releaseMarker(transaction, context.recorder(), marker);
+    }
   }
 
   /** Under a temporary name, the tasks would otherwise be pending for the whole copy delay. */
@@ -173,14 +196,13 @@ record SubtreeWalker(
 
   private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {
     long directoryId = Schema.getId(row);
-    WorkRecorder recorder = context.recorder();
+
     Function<List<NamedSlot>, CompletableFuture<Boolean>> purgePage =
         page ->
             changeSlots(
                 directoryId,
                 page,
-                (transaction, slots) ->
-                    purgeSlots(transaction, directoryId, task.getPrefix(), slots));
+                (transaction, slots) -> purgeSlots(transaction, directoryId, task, slots));
     return visitSlots(directoryId, /* tombstones= */ false, purgePage)
         .thenCompose(unused -> visitSlots(directoryId, /* tombstones= */ true, purgePage))
         .thenCompose(unused -> deleteSlotTasks(directoryId))
@@ -191,7 +213,7 @@ record SubtreeWalker(
                     row,
                     transaction -> {
                       markers.forEach(
-                          marker -> MarkerKeeper.releaseMarker(transaction, recorder, marker));
+                          marker -> purgeMarker(transaction, marker, task.getRemoval()));
                       Schema.locateById(Table.MOVED_DIRECTORY, directoryId).delete(transaction);
                       transaction.dropDirectory(directoryId);
                     }));

@@ -10,6 +10,7 @@ import io.listguard.server.namespace.Position;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.reconciler.proto.ReleasedObject;
+import io.listguard.server.reconciler.proto.ReleasedVersions;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
@@ -17,8 +18,10 @@ import io.listguard.server.transaction.Layout;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,16 +58,23 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   private void recordRemoval(Transaction transaction, NamespaceChange.Removed removed) {
     Entry entry = removed.entry();
     SlotKey slot = removed.position().toSlotKey();
+    Removal removal = removed.removal();
+    Position position = removed.position();
     if (entry.hasFile()) {
-      releaseFiles(transaction, Map.of(slot, entry.getFile()));
+      ReleasedVersions.Builder versions =
+          getKnownVersions(entry, position.parent().getRenameSecond(entry.getFile()));
+      if (position.hasKey(entry.getFile().getObjectKey())) {
+        versions.setAnyBeforeEpochSecond(removal.getEarliestEpochSecond());
+      }
+      releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
     } else {
-      holdBackingPrefix(transaction, entry.getDirectory());
-      addDirectoryTask(
+      DirectoryEntry directory = entry.getDirectory();
+      holdBackingPrefix(
           transaction,
-          Table.DELETED_DIRECTORY,
-          entry.getDirectory(),
-          removed.position().toPath().toPrefix(),
-          Duration.ZERO);
+          directory,
+          position.parent().getCutoffAfterRemoval(directory, removal.getLatestEpochSecond()),
+          Removals.isNonRecursive(removal));
+      addDeletedDirectory(transaction, directory, position.toPath().toPrefix(), removal);
     }
     if (!removed.replaced()) {
       addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
@@ -78,12 +88,8 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
       holdBackingPrefix(transaction, entry.getDirectory());
-      addDirectoryTask(
-          transaction,
-          Table.MOVED_DIRECTORY,
-          entry.getDirectory(),
-          moved.destination().toPath().toPrefix(),
-          copyDelay);
+      addMovedDirectory(
+          transaction, entry.getDirectory(), moved.destination().toPath().toPrefix(), copyDelay);
     }
   }
 
@@ -133,52 +139,105 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     }
   }
 
-  void addDirectoryTask(
-      Transaction transaction,
-      Table table,
-      DirectoryEntry directory,
-      String prefix,
-      Duration delay) {
-    var task =
-        DirectoryTask.newBuilder()
-            .setDueTimestamp(getDueTimestamp(delay))
-            .setToken(createToken())
-            .setPrefix(prefix)
-            .setBackingPrefix(directory.getBackingPrefix());
-    Schema.locateById(table, directory.getDirectoryId()).put(transaction, task.build());
+  void addMovedDirectory(
+      Transaction transaction, DirectoryEntry directory, String prefix, Duration delay) {
+    Schema.locateById(Table.MOVED_DIRECTORY, directory.getDirectoryId())
+        .put(transaction, createDirectoryTask(directory, prefix, delay).build());
   }
 
+  void addDeletedDirectory(
+      Transaction transaction, DirectoryEntry directory, String prefix, Removal removal) {
+    Schema.locateById(Table.DELETED_DIRECTORY, directory.getDirectoryId())
+        .put(
+            transaction,
+            createDirectoryTask(directory, prefix, Duration.ZERO).setRemoval(removal).build());
+  }
+
+  private DirectoryTask.Builder createDirectoryTask(
+      DirectoryEntry directory, String prefix, Duration delay) {
+    return DirectoryTask.newBuilder()
+        .setDueTimestamp(getDueTimestamp(delay))
+        .setToken(createToken())
+        .setPrefix(prefix)
+        .setBackingPrefix(directory.getBackingPrefix());
+  }
+
+  /** Holds the backing prefix of a directory that has a cutoff of its own. */
   void holdBackingPrefix(Transaction transaction, DirectoryEntry directory) {
+    holdBackingPrefix(
+        transaction, directory, directory.getCutoffEpochSecond(), /* retainsTombstones= */ false);
+  }
+
+  private void holdBackingPrefix(
+      Transaction transaction,
+      DirectoryEntry directory,
+      long cutoffSecond,
+      boolean retainsTombstones) {
     if (DirectoryIds.isBacked(directory.getDirectoryId())) {
       var hold =
           ImportTask.newBuilder()
               .setDirectoryId(directory.getDirectoryId())
-              .setPrefix(directory.getBackingPrefix());
+              .setPrefix(directory.getBackingPrefix())
+              .setCutoffEpochSecond(cutoffSecond)
+              .setRetainsTombstones(retainsTombstones);
       Schema.locateImport(Table.HOLD, hold.getPrefix(), createToken())
           .put(transaction, hold.build());
     }
   }
 
+  /** A file whose object no entry refers to any more. */
+  record ReleasedFile(FileEntry file, ReleasedVersions versions) {}
+
+  /**
+   * Returns the versions that have the bytes of {@code entry} and belong to it: its own, and any
+   * identical one that was written before the file was renamed at {@code renameSecond}.
+   */
+  static ReleasedVersions.Builder getKnownVersions(Entry entry, long renameSecond) {
+    return ReleasedVersions.newBuilder()
+        .setEpochSecond(Math.max(getObjectSecond(entry), renameSecond));
+  }
+
+  /** Returns the store's date of the object of a file that is at a natural key. */
+  static long getObjectSecond(Entry entry) {
+    long copySecond = entry.getFile().getCopyEpochSecond();
+    return copySecond == 0 ? Math.floorDiv(entry.getModificationTimeMillis(), 1000) : copySecond;
+  }
+
   /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */
-  void releaseFiles(Transaction transaction, Map<SlotKey, FileEntry> files) {
+  void releaseFiles(Transaction transaction, Map<SlotKey, ReleasedFile> files) {
     record Group(int partition, String parentPrefix) {}
     Map<Group, Map<String, String>> groups = new LinkedHashMap<>();
+    Map<String, ReleasedVersions> versions = new HashMap<>();
     files.forEach(
-        (slot, file) -> {
-          String key = file.getObjectKey();
+        (slot, released) -> {
+          String key = released.file().getObjectKey();
           if (!key.isEmpty()) {
+            boolean natural = StagingKeys.isNaturalKey(key);
             groups
                 .computeIfAbsent(
                     new Group(transaction.getPartition(slot), Schema.getParentPrefix(key)),
                     unused -> new LinkedHashMap<>())
-                .put(key, StagingKeys.isNaturalKey(key) ? getObjectEtag(file) : "");
+                .put(key, natural ? getObjectEtag(released.file()) : "");
+            if (natural) {
+              versions.put(key, released.versions());
+            }
           }
         });
-    groups.forEach((group, etags) -> releaseObjects(transaction, group.partition(), etags));
+    groups.forEach(
+        (group, etags) -> releaseObjects(transaction, group.partition(), etags, versions));
+  }
+
+  /** Releases staging objects, whose keys have only one version. */
+  void releaseObjects(Transaction transaction, int partition, Map<String, String> etags) {
+    releaseObjects(transaction, partition, etags, Map.of());
   }
 
   /** Writes one row for the sibling objects in {@code etags}, which maps keys to ETags. */
-  void releaseObjects(Transaction transaction, int partition, Map<String, String> etags) {
+  void releaseObjects(
+      Transaction transaction,
+      int partition,
+      Map<String, String> etags,
+      Map<String, ReleasedVersions> versions) {
     Map.Entry<String, String> first = etags.entrySet().iterator().next();
     var released =
         ReleasedObject.newBuilder()
@@ -186,6 +245,12 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
             .setEtag(first.getValue());
     Iterables.skip(etags.entrySet(), 1)
         .forEach(sibling -> released.putSiblingEtags(sibling.getKey(), sibling.getValue()));
+    for (String key : etags.keySet()) {
+      ReleasedVersions ofKey = versions.get(key);
+      if (ofKey != null) {
+        released.putVersions(Schema.getLastName(key), ofKey);
+      }
+    }
     schema.locateRelease(partition, first.getKey()).put(transaction, released.build());
   }
 

@@ -64,6 +64,10 @@ public enum Table {
   MARKER(40),
   /** Lease id to Lease. */
   UPLOAD_LEASE(41),
+  /** (parent prefix, name) of a deleted object or prefix to RetainedTombstone. */
+  RETAINED_TOMBSTONE(43),
+  /** Partition 0: an object key or common prefix to HiddenObject. */
+  HIDDEN_OBJECT(44),
   /** Partition 0: the incarnation that was verified to be the bucket's only owner. */
   BUCKET_OWNER(42);
 

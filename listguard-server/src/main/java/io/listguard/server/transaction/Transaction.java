@@ -6,6 +6,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.transaction.proto.Commit;
 import io.listguard.server.transaction.proto.PathCheck;
+import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.RowUpdate;
 import io.listguard.server.transaction.proto.ShardUpdate;
 import io.listguard.server.transaction.proto.Slot;
@@ -46,8 +47,6 @@ public final class Transaction {
       return update.build();
     }
   }
-
-  private static final Slot TOMBSTONE = Slot.newBuilder().setTombstone(true).build();
 
   private final Committer committer;
   private final LayoutCache layoutCache;
@@ -129,8 +128,8 @@ public final class Transaction {
     getSlot(slot).setUnrecorded(!DirectoryIds.isBacked(slot.directoryId()));
   }
 
-  public void putTombstone(SlotKey slot) {
-    getSlot(slot).setWrite(TOMBSTONE);
+  public void putTombstone(SlotKey slot, Removal removal) {
+    getSlot(slot).setWrite(Slot.newBuilder().setTombstone(true).setRemoval(removal));
   }
 
   /** Removes the entry or tombstone. */

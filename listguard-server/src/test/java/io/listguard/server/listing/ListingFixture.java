@@ -11,11 +11,9 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
-import io.listguard.server.namespace.NamespaceChange;
-import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.NamespaceService;
-import io.listguard.server.namespace.Position;
 import io.listguard.server.testing.NamespaceFixture;
+import io.listguard.server.testing.PassiveListener;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Rows;
@@ -32,7 +30,7 @@ import java.util.function.Consumer;
 
 /** Listing and namespace services on a simulated cluster, over a bucket that the test edits. */
 final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
-    implements NamespaceListener {
+    implements PassiveListener {
   static final int MAX_MERGED_KEYS = 3000;
 
   record Services(Index index, NamespaceService namespace, ListingService listings)
@@ -144,17 +142,4 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
               return transaction.commit();
             });
   }
-
-  @Override
-  public CompletableFuture<Void> checkUpload(
-      Transaction transaction,
-      Position position,
-      FileEntry file,
-      String principal,
-      long timestamp) {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public void recordChange(Transaction transaction, NamespaceChange change) {}
 }

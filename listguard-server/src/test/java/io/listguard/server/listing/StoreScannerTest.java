@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.server.transaction.Rows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,15 +74,13 @@ class StoreScannerTest {
     names.forEach(name -> bucket.put("d1/" + name, 1L));
     var world = new SimulatedScheduler(1);
     List<ListPage> pages = new ArrayList<>();
-    var scanner =
-        new StoreScanner(
-            world,
-            request ->
-                world
-                    .sleep(ROUND_TRIP)
-                    .thenApply(unused -> ListingFixture.listBucket(bucket, request, pageSize)));
+    Function<ListRequest, CompletableFuture<ListPage>> fetcher =
+        request ->
+            world
+                .sleep(ROUND_TRIP)
+                .thenApply(unused -> ListingFixture.listBucket(bucket, request, pageSize));
     long startNanos = world.nanoTime();
-    world.await(scanner.visitPages("d1/", pages::add));
+    world.await(new StoreScanner(world).visitPages(fetcher, "d1/", pages::add));
     return new Scan(
         pages.stream().flatMap(ListPage::streamKeys).collect(Collectors.toSet()),
         pages.size(),

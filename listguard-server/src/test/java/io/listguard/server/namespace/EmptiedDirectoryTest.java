@@ -3,7 +3,6 @@ package io.listguard.server.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Delete;
@@ -12,13 +11,13 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
+import io.listguard.server.testing.PassiveListener;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +25,7 @@ import org.junit.jupiter.api.Test;
 class EmptiedDirectoryTest extends NamespaceFixture<Services> {
   private static final NamespacePath DIRECTORY = NamespacePath.parse("/a");
 
-  private final NamespaceListener listener =
-      Reflection.newProxy(
-          NamespaceListener.class,
-          (proxy, method, arguments) -> CompletableFuture.completedFuture(null));
+  private final NamespaceListener listener = new PassiveListener() {};
   private final SimulatedCluster<Services> cluster =
       new SimulatedCluster<>(
           world,

@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.Target;
 import io.listguard.server.testing.NamespaceFixture;
+import io.listguard.server.testing.PassiveListener;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Periodic;
@@ -34,8 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 leads every group. A batch takes {@code STEP_DURATION} to parse, and again to plan. */
-class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
-    implements NamespaceListener {
+class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services> implements PassiveListener {
   private static final int FILE_COUNT = 60;
   private static final Duration STEP_DURATION = Duration.ofSeconds(1);
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
@@ -361,16 +361,6 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services>
   @Override
   protected SimulatedCluster<Services> getCluster() {
     return cluster;
-  }
-
-  @Override
-  public CompletableFuture<Void> checkUpload(
-      Transaction transaction,
-      Position position,
-      FileEntry file,
-      String principal,
-      long timestamp) {
-    return CompletableFuture.completedFuture(null);
   }
 
   @Override

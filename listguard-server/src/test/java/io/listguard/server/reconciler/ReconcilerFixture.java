@@ -104,9 +104,10 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
                             ObjectStoreException.Kind.THROTTLED, "Disconnected"))
                     : TestBucket.invokeStore(connection, method, arguments));
     ObjectStore store = new RetryingObjectStore(interruptible, scheduler, Duration.ofSeconds(5));
-    var listener = new ReconcilerListener(scheduler, transactions.getIndex(), config);
+    var listener =
+        new ReconcilerListener(scheduler, transactions.getIndex(), store, config, metrics);
     var namespace = new NamespaceService(scheduler, transactions.getIndex(), store, listener);
-    var reconciler = new Reconciler(listener, namespace, store, transactions::isLeader, metrics);
+    var reconciler = new Reconciler(listener, namespace, transactions::isLeader);
     scheduler.execute(reconciler::start);
     var listingConfig =
         new ListingConfig(

@@ -257,7 +257,7 @@ class ReconcilerTest {
   }
 
   @Test
-  void foreignObjectsAreHiddenReportedAndKept() {
+  void concurrentDirectWriteIsHiddenAndLaterOneIsShown() {
     addObjects("file", "directory/old");
     fixture.deletePath("/file");
     bucket.putObject("file", "foreign");
@@ -266,9 +266,8 @@ class ReconcilerTest {
     bucket.putObject("directory/new", "foreign");
     fixture.world.runFor(LAG.multipliedBy(20));
     assertThat(fixture.getBacklog("/").getProblemsList())
-        .containsExactlyInAnyOrder(
-            Problems.describeForeignObject("file"), Problems.describeForeignObject("directory/"));
-    assertThat(fixture.listKeys()).isEmpty();
+        .containsExactly(Problems.describeForeignObject("file"));
+    assertThat(fixture.listKeys()).containsExactly("directory/", "directory/new");
     assertThat(bucket.getContents())
         .containsKeys("file", "directory/new")
         .doesNotContainKey("directory/old");
@@ -371,7 +370,7 @@ class ReconcilerTest {
   }
 
   @Test
-  void deletesAreVerifiedTwiceAfterALagViolation() {
+  void deletedFilesStayHiddenAfterALagViolation() {
     String[] keys = createKeys("d/", 60);
     addObjects(keys);
     bucket

@@ -23,6 +23,8 @@ class WorkSurveyorTest {
     List.of("/old/a", "/old/nested/b", "/other/c").forEach(path -> fixture.putFile(path, path));
     fixture.renamePath("/old", "/new");
     fixture.bucket.putObject("new/nested/b", "blocks the copy");
+    // A quiet partition postpones writing the rows of a small transaction, which the survey counts.
+    fixture.world.runFor(Duration.ofSeconds(1));
     var expected = PendingRename.newBuilder().setPath("/new").setFileCount(2);
     assertThat(takeSurvey())
         .isEqualTo(WorkSurvey.newBuilder().setTombstoneCount(1).addRenames(expected).build());

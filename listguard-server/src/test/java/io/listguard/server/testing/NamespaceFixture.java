@@ -108,7 +108,7 @@ public abstract class NamespaceFixture<S extends NamespaceFixture.NamespaceProvi
         MutationRequest.newBuilder().setRename(rename.setDestination(resolveTarget(destination))));
   }
 
-  protected Target resolveTarget(String path) {
+  public Target resolveTarget(String path) {
     NamespacePath parent = NamespacePath.parse(path).getParent();
     var handle = awaitCall(node -> node.namespace().resolve(parent));
     return Target.newBuilder().setPath(path).setParent(handle).build();

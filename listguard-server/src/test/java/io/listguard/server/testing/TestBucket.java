@@ -1,5 +1,6 @@
 package io.listguard.server.testing;
 
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Scheduler;
@@ -8,6 +9,7 @@ import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.common.Units;
 import io.listguard.common.ValueType;
+import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -26,7 +28,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,6 +45,7 @@ public final class TestBucket {
   private final Map<String, String> contentsByEtag = new HashMap<>();
   private final Map<String, Duration> listingDelays = new HashMap<>();
   private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
+  private List<ObjectSummary> staleObjects = List.of();
   private boolean faulty;
   private double delayRate;
   private long lastDelayEndNanos;
@@ -77,6 +82,11 @@ public final class TestBucket {
               .thenCompose(this::delayRandomly)
               .thenCompose(unused -> applyListingDelay(method, arguments))
               .thenCompose(unused -> invokeStore(store, method, arguments))
+              .thenApply(
+                  reply ->
+                      reply instanceof ListPage page
+                          ? addStaleObjects((ListRequest) arguments[0], page)
+                          : reply)
               .thenCompose(this::delayRandomly)
               .whenCompleteAsync((value, failure) -> {}, scheduler);
         });
@@ -85,6 +95,33 @@ public final class TestBucket {
   /** {@code listener} gets each call of a connected process, before any delay. */
   public void setCallListener(BiConsumer<Method, Object[]> listener) {
     callListener = listener;
+  }
+
+  /** Adds deleted {@code objects} to the last page of every listing, as a stale replica would. */
+  public void setStaleObjects(List<ObjectSummary> objects) {
+    staleObjects = objects;
+  }
+
+  private ListPage addStaleObjects(ListRequest request, ListPage page) {
+    if (staleObjects.isEmpty() || page.nextContinuationToken() != null) {
+      return page;
+    }
+    Map<String, ObjectSummary> objects =
+        new TreeMap<>(Maps.uniqueIndex(page.objects(), ObjectSummary::key));
+    Set<String> prefixes = new TreeSet<>(page.commonPrefixes());
+    for (ObjectSummary object : staleObjects) {
+      String key = object.key();
+      if (key.startsWith(request.prefix()) && key.compareTo(request.startAfter()) > 0) {
+        int slash =
+            request.delimiter().isEmpty() ? -1 : key.indexOf('/', request.prefix().length());
+        if (slash < 0) {
+          objects.putIfAbsent(key, object);
+        } else {
+          prefixes.add(key.substring(0, slash + 1));
+        }
+      }
+    }
+    return new ListPage(List.copyOf(objects.values()), List.copyOf(prefixes), null);
   }
 
   /** Sets the probability that any request, and also that any reply, is delayed. */

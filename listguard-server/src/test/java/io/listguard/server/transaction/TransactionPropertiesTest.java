@@ -8,6 +8,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +142,7 @@ class TransactionPropertiesTest {
     Transaction transaction = index.beginTransaction();
     transaction.requireNoEntry(destination);
     transaction.requireVersion(source.key(), source.slot().getVersion());
-    transaction.putTombstone(source.key());
+    transaction.putTombstone(source.key(), Removal.getDefaultInstance());
     transaction.putEntry(
         destination,
         source.slot().getEntry().toBuilder().setModificationTimeMillis(moveCount).build());

@@ -1,0 +1,21 @@
+package io.listguard.server.namespace;
+
+import io.listguard.server.transaction.proto.Removal;
+
+/**
+ * One instant on the clocks of the store's servers, in the seconds in which they date objects.
+ *
+ * @param earliestSecond no object that is written later has an earlier date
+ * @param latestSecond no object that was written earlier has a later date
+ */
+public record StoreTime(long earliestSecond, long latestSecond) {
+  public static final StoreTime UNKNOWN = new StoreTime(0, 0);
+
+  public Removal toRemoval(Removal.Kind kind) {
+    return Removal.newBuilder()
+        .setKind(kind)
+        .setEarliestEpochSecond(earliestSecond)
+        .setLatestEpochSecond(latestSecond)
+        .build();
+  }
+}

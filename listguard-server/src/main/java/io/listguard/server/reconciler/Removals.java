@@ -1,0 +1,31 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.server.transaction.proto.Removal;
+
+/** What the tombstone of a {@link Removal} hides, by the store's dates. */
+final class Removals {
+  private Removals() {}
+
+  /** Returns the latest date of a hidden object at the tombstone's own key. */
+  static long getObjectSecond(Removal removal) {
+    return isDated(removal) ? removal.getLatestEpochSecond() : Long.MAX_VALUE;
+  }
+
+  /** Returns the latest date of a hidden object under the key, or 0 if the removal covered none. */
+  static long getSubtreeSecond(Removal removal) {
+    return removal.getKind() == Removal.Kind.FILE || isNonRecursive(removal)
+        ? 0
+        : getObjectSecond(removal);
+  }
+
+  static boolean isDated(Removal removal) {
+    return removal.getLatestEpochSecond() != 0;
+  }
+
+  /** Returns whether a directory was removed because it looked empty. */
+  static boolean isNonRecursive(Removal removal) {
+    return removal.getKind() == Removal.Kind.EMPTY_DIRECTORY
+        || removal.getKind() == Removal.Kind.EMPTIED_PARENT
+        || removal.getKind() == Removal.Kind.NAMED_MARKER;
+  }
+}

@@ -1,0 +1,87 @@
+package io.listguard.server.reconciler;
+
+import com.google.common.collect.Maps;
+import io.listguard.common.Futures;
+import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.transaction.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Prunes retained tombstones. A row is removed only after the retention, and only if the store then
+ * shows nothing that it hides. Otherwise it stays until a later sweep.
+ */
+record RetainedTombstoneSweeper(
+    RetainedTombstones retained, StoreProbe probe, StoreFilter filter, Duration retention) {
+  CompletableFuture<Void> sweepPartition(int partition) {
+    return retained
+        .rows()
+        .scanRows(
+            List.of(partition),
+            Table.RETAINED_TOMBSTONE.newKey(),
+            page -> sweepPage(page).thenApply(unused -> true));
+  }
+
+  private CompletableFuture<Void> sweepPage(List<StoredRow> page) {
+    long now = retained.index().getLatestTimestamp();
+    Map<String, Map<String, StoredRow>> objectsByPrefix = new LinkedHashMap<>();
+    List<StoredRow> prefixes = new ArrayList<>();
+    for (StoredRow row : page) {
+      if (now - RetainedTombstones.parse(row).getCreatedTimestamp() < retention.toNanos()) {
+        continue;
+      }
+      String key = Schema.getRetainedKey(row);
+      if (Schema.isRetainedPrefix(row)) {
+        prefixes.add(row);
+      } else {
+        objectsByPrefix
+            .computeIfAbsent(Schema.getParentPrefix(key), unused -> new LinkedHashMap<>())
+            .put(key, row);
+      }
+    }
+    var changes = new ChangeBatch(retained.index());
+    return CompletableFuture.allOf(
+            Futures.runAll(
+                objectsByPrefix.entrySet(),
+                siblings ->
+                    findAbsent(siblings.getKey(), siblings.getValue(), now)
+                        .thenAccept(rows -> rows.forEach(changes::deleteRow))),
+            Futures.runAll(
+                prefixes,
+                row ->
+                    filter
+                        .hasHiddenObject(Schema.getRetainedKey(row))
+                        .thenAccept(
+                            found -> {
+                              if (!found) {
+                                changes.deleteRow(row);
+                              }
+                            })))
+        .thenCompose(unused -> changes.commit());
+  }
+
+  /** Returns those of {@code rowsByKey} that hide nothing. */
+  private CompletableFuture<Collection<StoredRow>> findAbsent(
+      String prefix, Map<String, StoredRow> rowsByKey, long since) {
+    return probe
+        .observeKeys(prefix, rowsByKey.keySet())
+        .thenCompose(
+            observation ->
+                filter
+                    .filterObjects(observation.objects().values(), StoreRecords.NO_CUTOFF, since)
+                    .thenApply(
+                        visible -> {
+                          Set<String> hiddenKeys = new HashSet<>(observation.objects().keySet());
+                          visible.forEach(object -> hiddenKeys.remove(object.key()));
+                          return Maps.filterKeys(rowsByKey, key -> !hiddenKeys.contains(key))
+                              .values();
+                        }));
+  }
+}

@@ -1,0 +1,230 @@
+package io.listguard.server.reconciler;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.reconciler.proto.RetainedTombstone;
+import io.listguard.server.transaction.Index;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Removes from the store's answers what retained tombstones hide, and what was written after a
+ * directory's cutoff. A common prefix has no date, so a doubtful one is listed until an object in
+ * it passes the filter.
+ */
+final class StoreFilter {
+  /** Hides no object, and still makes every common prefix doubtful. */
+  static final long LATEST_CUTOFF = Long.MAX_VALUE;
+
+  private static final int FIRST_PROBE_KEY_COUNT = 8;
+  private static final int MAX_CONCURRENT_PROBES = 128;
+  private static final int MAX_CACHED_PREFIXES = 100_000;
+
+  private record Subtree(String prefix, long cutoffSecond) {}
+
+  /** The retained tombstones that can affect one page. */
+  private record Tombstones(
+      Map<String, RetainedTombstone> objects, Map<String, RetainedTombstone> prefixes) {
+    Stream<RetainedTombstone> findAbove(String key) {
+      return prefixes.isEmpty()
+          ? Stream.of()
+          : Schema.getDirectoryPrefixes(key).stream()
+              .flatMap(prefix -> Stream.ofNullable(prefixes.get(prefix)));
+    }
+  }
+
+  private final ObjectStore store;
+  private final Index index;
+  private final RetainedTombstones retained;
+  private final ReconcilerMonitor monitor;
+  private final KeySightings sightings;
+  private final ConcurrencyLimiter probeLimiter;
+
+  /**
+   * ListGuard deletes nothing under a displaced prefix before the index has taken over from the
+   * store.
+   */
+  private final Cache<Subtree, Boolean> occupiedSubtrees =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
+
+  StoreFilter(
+      Scheduler scheduler,
+      ObjectStore store,
+      RetainedTombstones retained,
+      ReconcilerMonitor monitor,
+      KeySightings sightings) {
+    this.store = store;
+    this.index = retained.index();
+    this.retained = retained;
+    this.monitor = monitor;
+    this.sightings = sightings;
+    probeLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PROBES);
+  }
+
+  /** See {@link StoreRecords#filterPage}. */
+  CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since) {
+    if (page.getKeyCount() == 0) {
+      return completedFuture(page);
+    }
+    return findTombstones(page)
+        .thenCompose(
+            tombstones -> {
+              List<ObjectSummary> objects =
+                  page.objects().stream()
+                      .filter(
+                          object ->
+                              precedesCutoff(object, cutoffSecond)
+                                  && !isHidden(object, tombstones, since))
+                      .toList();
+              Set<String> emptyPrefixes = ConcurrentHashMap.newKeySet();
+              return Futures.runAll(
+                      page.commonPrefixes().stream()
+                          .filter(
+                              prefix ->
+                                  cutoffSecond != StoreRecords.NO_CUTOFF
+                                      || tombstones.findAbove(prefix).findAny().isPresent())
+                          .toList(),
+                      prefix ->
+                          isOccupied(new Subtree(prefix, cutoffSecond))
+                              .thenAccept(
+                                  occupied -> {
+                                    if (!occupied) {
+                                      emptyPrefixes.add(prefix);
+                                    }
+                                  }))
+                  .thenApply(
+                      unused ->
+                          new ListPage(
+                              objects,
+                              page.commonPrefixes().stream()
+                                  .filter(prefix -> !emptyPrefixes.contains(prefix))
+                                  .toList(),
+                              page.nextContinuationToken()));
+            });
+  }
+
+  CompletableFuture<List<ObjectSummary>> filterObjects(
+      Collection<ObjectSummary> objects, long cutoffSecond, long since) {
+    return filterPage(new ListPage(List.copyOf(objects), List.of(), null), cutoffSecond, since)
+        .thenApply(ListPage::objects);
+  }
+
+  private CompletableFuture<Tombstones> findTombstones(ListPage page) {
+    Set<String> prefixes = new LinkedHashSet<>();
+    page.streamKeys()
+        .map(Schema::getParentPrefix)
+        .distinct()
+        .forEach(prefix -> prefixes.addAll(Schema.getDirectoryPrefixes(prefix)));
+    return retained
+        .findObjects(Lists.transform(page.objects(), ObjectSummary::key))
+        .thenCombine(retained.findPrefixes(prefixes), Tombstones::new);
+  }
+
+  private static boolean precedesCutoff(ObjectSummary object, long cutoffSecond) {
+    return cutoffSecond == StoreRecords.NO_CUTOFF
+        || object.lastModified().getEpochSecond() <= cutoffSecond;
+  }
+
+  private boolean isHidden(ObjectSummary object, Tombstones tombstones, long since) {
+    if (tombstones.objects().isEmpty() && tombstones.prefixes().isEmpty()) {
+      return false;
+    }
+    Optional<RetainedTombstone> hider =
+        Stream.concat(
+                Stream.ofNullable(tombstones.objects().get(object.key())),
+                tombstones.findAbove(object.key()))
+            .filter(
+                tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
+            .findFirst();
+    hider.ifPresent(
+        tombstone -> {
+          if (!tombstone.getVerified()) {
+            sightings.addSuspect(object.key());
+          } else if (tombstone.getCreatedTimestamp() <= since) {
+            monitor.reportLagViolation(
+                "the store shows the deleted object '" + object.key() + "' again");
+          }
+        });
+    return hider.isPresent();
+  }
+
+  private CompletableFuture<Boolean> isOccupied(Subtree subtree) {
+    if (occupiedSubtrees.getIfPresent(subtree) != null) {
+      return completedFuture(true);
+    }
+    return hasVisibleObject(subtree.prefix(), subtree.cutoffSecond(), object -> true)
+        .thenApply(
+            occupied -> {
+              if (occupied
+                  && subtree.cutoffSecond() != StoreRecords.NO_CUTOFF
+                  && subtree.cutoffSecond() != LATEST_CUTOFF) {
+                occupiedSubtrees.put(subtree, true);
+              }
+              return occupied;
+            });
+  }
+
+  /** Returns whether an object under {@code prefix} passes the filter and {@code condition}. */
+  CompletableFuture<Boolean> hasVisibleObject(
+      String prefix, long cutoffSecond, Predicate<ObjectSummary> condition) {
+    return findPage(prefix, cutoffSecond, (shown, visible) -> visible.stream().anyMatch(condition));
+  }
+
+  /**
+   * Returns whether the store shows an object under {@code prefix} that a retained tombstone hides.
+   */
+  CompletableFuture<Boolean> hasHiddenObject(String prefix) {
+    return findPage(
+        prefix, StoreRecords.NO_CUTOFF, (shown, visible) -> visible.size() < shown.size());
+  }
+
+  private CompletableFuture<Boolean> findPage(
+      String prefix,
+      long cutoffSecond,
+      BiPredicate<List<ObjectSummary>, List<ObjectSummary>> condition) {
+    if (!StoreProbe.isWithinKeyLimit(prefix)) {
+      return completedFuture(false);
+    }
+    long since = index.getLatestTimestamp();
+    var found = new AtomicBoolean();
+    return ListPages.visit(
+            request ->
+                probeLimiter.run(
+                    () ->
+                        store.listObjects(
+                            request.continuationToken() == null
+                                ? request.withMaxKeys(FIRST_PROBE_KEY_COUNT)
+                                : request)),
+            ListRequest.ofPrefix(prefix),
+            page ->
+                filterObjects(page.objects(), cutoffSecond, since)
+                    .thenApply(
+                        visible -> {
+                          found.set(condition.test(page.objects(), visible));
+                          return !found.get();
+                        }))
+        .thenApply(unused -> found.get());
+  }
+}

@@ -1,0 +1,118 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.server.transaction.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store whose listing replica returns long after it missed some deletes. */
+class RetainedTombstoneTest {
+  private static final Duration LAG = ReconcilerFixture.LAG;
+  private static final Duration RETENTION = LAG.multipliedBy(240);
+
+  private final ReconcilerFixture fixture =
+      new ReconcilerFixture(
+          1,
+          200,
+          Map.of(),
+          store ->
+              List.of("d/a", "d/b", "d/keep", "d/tree/f", "d/tree/sub/f")
+                  .forEach(key -> store.putObject(key, key)));
+  private final TestBucket bucket = fixture.bucket;
+  private List<ObjectSummary> initialObjects = List.of();
+
+  @BeforeEach
+  void recordInitialObjects() {
+    fixture.world.runFor(LAG.multipliedBy(2));
+    initialObjects = bucket.getControl().listTruth("d/");
+  }
+
+  private void removeFiles() {
+    fixture.deletePath("/d/a");
+    fixture.renamePath("/d/b", "/d/b2");
+    fixture.deletePath("/d/tree");
+    fixture.assertConvergesTo(Map.of("d/b2", "d/b", "d/keep", "d/keep"));
+  }
+
+  private void importDirectory() {
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.awaitIdle("/d");
+  }
+
+  @Test
+  void staleListingShowsNoDeletedFileAndRaisesTheAlarm() {
+    removeFiles();
+    fixture.world.runFor(RETENTION.multipliedBy(9).dividedBy(10));
+    assertThat(fixture.getLagViolationCount()).isZero();
+    bucket.setStaleObjects(initialObjects);
+
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
+    for (String path : List.of("/d/a", "/d/b", "/d/tree", "/d/tree/sub", "/d/tree/sub/f")) {
+      assertThatThrownBy(() -> fixture.lookUp(NamespacePath.parse(path)))
+          .hasMessageContaining(path);
+    }
+    assertThat(fixture.getLagViolationCount()).isPositive();
+    assertThat(fixture.getBacklog("/").getConverged()).isTrue();
+  }
+
+  @Test
+  void newerDirectWritesAreShownBesideStaleObjects() {
+    removeFiles();
+    bucket.putObject("d/a", "d/a");
+    bucket.putObject("d/tree/new", "new");
+    fixture.world.runFor(LAG);
+    bucket.setStaleObjects(
+        initialObjects.stream().filter(object -> !object.key().equals("d/a")).toList());
+
+    assertThat(fixture.listKeys())
+        .containsExactly("d/", "d/a", "d/b2", "d/keep", "d/tree/", "d/tree/new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importAddsNoDeletedName(boolean repeated) {
+    if (repeated) {
+      importDirectory();
+    }
+    removeFiles();
+    bucket.setStaleObjects(initialObjects);
+    importDirectory();
+
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
+  }
+
+  @Test
+  void importOfARecreatedDirectoryAddsNoDeletedName() {
+    fixture.deletePath("/d");
+    fixture.createDirectory("/d");
+    fixture.assertConvergesTo(Map.of("d/", ""));
+    bucket.setStaleObjects(initialObjects);
+    importDirectory();
+
+    assertThat(fixture.listKeys()).containsExactly("d/");
+  }
+
+  @Test
+  void tombstoneIsPrunedOnlyAfterASecondVerification() {
+    removeFiles();
+    bucket.setStaleObjects(initialObjects);
+    fixture.world.runFor(RETENTION.multipliedBy(2));
+    assertThat(fixture.getLagViolationCount()).isPositive();
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
+
+    bucket.setStaleObjects(List.of());
+    fixture.world.runFor(RETENTION.dividedBy(4));
+    assertThat(fixture.cluster.countRows(Table.RETAINED_TOMBSTONE)).isZero();
+  }
+}
