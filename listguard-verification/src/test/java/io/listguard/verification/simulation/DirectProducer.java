@@ -1,6 +1,5 @@
 package io.listguard.verification.simulation;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.testing.TestBucket;
@@ -81,16 +80,22 @@ final class DirectProducer {
     }
   }
 
-  @CanIgnoreReturnValue
-  Content writeForeignObject(String key) {
-    Content content = writeNewContent(key);
+  void writeForeignObject(String key) {
+    writeForeignObject(key, calls.generateContent(random));
+  }
+
+  void writeForeignObject(String key, Content content) {
+    writeObject(key, content);
     foreignEtags.put(key, content.computeEtag());
-    return content;
   }
 
   /** The object at {@code key} is now a file, and is checked like any other file. */
-  void markAdopted(String key) {
+  void markVisible(String key) {
     foreignEtags.remove(key);
+  }
+
+  boolean isForeign(String key) {
+    return foreignEtags.containsKey(key);
   }
 
   boolean wasDeletedDirectly(String key) {

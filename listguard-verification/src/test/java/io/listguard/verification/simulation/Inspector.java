@@ -51,15 +51,6 @@ record Inspector(SimulatedScheduler world, ListGuardClient client, History histo
     return world.await(client.sendOverlayAsync(request.build(), CALL_TIMEOUT)).getBacklog();
   }
 
-  void awaitAdoptions(AdoptionMonitor adoptions) {
-    long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    while (adoptions.mayStillAdopt()) {
-      Preconditions.checkState(
-          world.nanoTime() < deadlineNanos, "An import still runs after %s", RECOVERY_TIMEOUT);
-      world.runFor(POLL_INTERVAL);
-    }
-  }
-
   void awaitConvergence() {
     long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     while (true) {

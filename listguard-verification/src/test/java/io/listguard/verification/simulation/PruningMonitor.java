@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +33,7 @@ final class PruningMonitor {
   private final SimulatedScheduler world;
   private final Map<Long, String> backingPrefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
   private final List<Violation> violations = new ArrayList<>();
-  private final Predicate<String> wasDeletedDirectly;
+  private final DirectProducer producer;
   private int pruneCount;
 
   /**
@@ -42,11 +41,8 @@ final class PruningMonitor {
    * claim, so nothing can wait out its lag.
    */
   PruningMonitor(
-      Deployment deployment,
-      Duration lag,
-      List<LoggedRequest> requests,
-      Predicate<String> wasDeletedDirectly) {
-    this.wasDeletedDirectly = wasDeletedDirectly;
+      Deployment deployment, Duration lag, List<LoggedRequest> requests, DirectProducer producer) {
+    this.producer = producer;
     this.lag = lag;
     this.requests = requests;
     world = deployment.world;
@@ -124,7 +120,7 @@ final class PruningMonitor {
    * The pruner trusts the store about a key that is not owned, so its last write must be visible.
    */
   private void checkSettled(String key) {
-    if (key.startsWith(RaceDriver.STAGING_PREFIX) || wasDeletedDirectly.test(key)) {
+    if (key.startsWith(RaceDriver.STAGING_PREFIX) || producer.wasDeletedDirectly(key)) {
       return;
     }
     long settledMillis = world.currentTimeMillis() - lag.toMillis();
@@ -139,6 +135,7 @@ final class PruningMonitor {
                         "A claim ended within the lag bound after " + request)));
   }
 
+  /** No removal covers a foreign object, so a tombstone does not wait for its delete. */
   private void checkPrune(String key) {
     Instant now = Instant.ofEpochMilli(world.currentTimeMillis());
     List<PruningChecker.Prune> hiddenObjects =
@@ -147,7 +144,7 @@ final class PruningMonitor {
                 request ->
                     request.operation() == S3Operation.PUT
                         && (request.key() + "/").startsWith(key + "/"))
-            .filter(request -> !wasDeletedDirectly.test(request.key()))
+            .filter(request -> !producer.isForeign(request.key()))
             .map(request -> new PruningChecker.Prune(request.key(), now))
             .toList();
     var checker = new PruningChecker(hiddenObjects);

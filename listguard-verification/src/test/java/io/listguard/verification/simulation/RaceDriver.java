@@ -44,7 +44,6 @@ final class RaceDriver {
   final MessageGates gates;
   final Inspector inspector;
   final DirectProducer producer;
-  final AdoptionMonitor adoptions;
   final Duration lag;
   final ListGuardClient client;
 
@@ -60,13 +59,11 @@ final class RaceDriver {
       Deployment deployment,
       Inspector inspector,
       DirectProducer producer,
-      AdoptionMonitor adoptions,
       RandomCalls calls,
       Duration lag) {
     this.deployment = deployment;
     this.inspector = inspector;
     this.producer = producer;
-    this.adoptions = adoptions;
     this.calls = calls;
     this.lag = lag;
     world = deployment.world;

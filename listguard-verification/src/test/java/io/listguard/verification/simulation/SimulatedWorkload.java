@@ -44,7 +44,6 @@ final class SimulatedWorkload {
   private final Deployment deployment;
   private final Parameters parameters;
   private final History history;
-  private final AdoptionMonitor adoptions;
   private final RandomCalls calls;
   private final RandomGenerator random;
   private final List<Worker> workers = new ArrayList<>();
@@ -56,15 +55,10 @@ final class SimulatedWorkload {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   SimulatedWorkload(
-      Deployment deployment,
-      Parameters parameters,
-      History history,
-      AdoptionMonitor adoptions,
-      RandomCalls calls) {
+      Deployment deployment, Parameters parameters, History history, RandomCalls calls) {
     this.deployment = deployment;
     this.parameters = parameters;
     this.history = history;
-    this.adoptions = adoptions;
     this.calls = calls;
     random = deployment.world.getRandom();
     history
@@ -209,7 +203,6 @@ final class SimulatedWorkload {
     private CompletableFuture<Void> runRandomCall() {
       if (random.nextInt(100) < parameters.importPercent()) {
         String path = random.nextInt(3) == 0 ? "/" : calls.generatePath(random);
-        adoptions.recordImportRequest();
         return ignoreRefusal(
             api.sendOverlayAsync(
                 OverlayRequest.newBuilder().setStartImport(path).build(), Duration.ofSeconds(5)));

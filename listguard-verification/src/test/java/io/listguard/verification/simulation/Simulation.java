@@ -22,11 +22,9 @@ import io.listguard.verification.history.Result;
 import io.listguard.verification.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** One run: load under faults, then recovery, then the checks of G1 to G8. The seed decides all. */
 final class Simulation {
@@ -54,7 +52,6 @@ final class Simulation {
   private final DirectProducer producer;
   private final Deployment deployment;
   private final PruningMonitor pruning;
-  private final AdoptionMonitor adoptions;
   private final SimulatedWorkload workload;
   private final SimulatedFaults faults;
   private final Inspector inspector;
@@ -88,10 +85,8 @@ final class Simulation {
     if (parameters.race().isEmpty()) {
       producer.writeInitialObjects(history);
     }
-    pruning =
-        new PruningMonitor(deployment, parameters.lag(), requests, producer::wasDeletedDirectly);
-    adoptions = new AdoptionMonitor(deployment, producer, parameters.lag());
-    workload = new SimulatedWorkload(deployment, parameters, history, adoptions, calls);
+    pruning = new PruningMonitor(deployment, parameters.lag(), requests, producer);
+    workload = new SimulatedWorkload(deployment, parameters, history, calls);
     faults = new SimulatedFaults(deployment, workload, parameters);
     inspector =
         new Inspector(
@@ -137,7 +132,7 @@ final class Simulation {
 
   private void runRace(Race race, long seed) {
     boolean reached =
-        new RaceDriver(deployment, inspector, producer, adoptions, calls, parameters.lag())
+        new RaceDriver(deployment, inspector, producer, calls, parameters.lag())
             .runRace(race, seed);
     counts.put(reached ? "races" : "races.missed." + race, 1L);
   }
@@ -176,7 +171,6 @@ final class Simulation {
       world.runFor(Duration.ofSeconds(2));
       return;
     }
-    inspector.awaitAdoptions(adoptions);
     producer.removeForeignObjects().ifPresent(violations::add);
     // An upload that its client gave up on may not be listed yet.
     deployment.bucket.awaitDelayedRequests();
@@ -205,10 +199,7 @@ final class Simulation {
 
   /** A wrong answer is listed first, because it usually causes the other violations. */
   private void checkHistory() {
-    List<Operation> operations =
-        Stream.concat(workload.getOperations().stream(), adoptions.getAdoptions().stream())
-            .sorted(Comparator.comparingLong(Operation::startNanos))
-            .toList();
+    List<Operation> operations = workload.getOperations();
     violations.addAll(workload.getViolations());
     if (parameters.profile() != Parameters.Profile.LAG_PAST_BOUND) {
       violations.addAll(0, pruning.getViolations());
@@ -232,13 +223,11 @@ final class Simulation {
     }
     counts.put("tasks", world.getScheduledTaskCount());
     counts.put("faults", (long) faults.getEvents().size());
-    counts.put("adoptions", (long) adoptions.getAdoptions().size());
     counts.put("prunes", (long) pruning.getPruneCount());
     counts.put("simulated_seconds", Duration.ofNanos(world.nanoTime()).toSeconds());
     List<Object> trace = new ArrayList<>(List.of(parameters));
     trace.addAll(faults.getEvents());
     trace.addAll(history.getOperations());
-    trace.addAll(adoptions.getAdoptions());
     trace.addAll(requests);
     return new Report(seed, violations, counts, trace);
   }

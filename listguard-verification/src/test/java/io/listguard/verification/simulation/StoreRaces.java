@@ -11,6 +11,7 @@ import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.Content;
+import io.listguard.verification.history.Result;
 import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The races between the index, the reconciler and the store. */
 final class StoreRaces {
@@ -126,14 +129,27 @@ final class StoreRaces {
     driver.runCalls(
         renamed ? new Call.Rename(path, otherPath, false) : new Call.Delete(path, true));
     Gate scan = driver.suspendCalls(Message.ofListing(key + "/"));
+    Call.Mutation directory = new Call.CreateDirectory(path);
+    Call.Put put = driver.generatePut(path + "/a.b");
     if (renamed) {
-      driver.runCalls(new Call.CreateDirectory(path), driver.generatePut(path + "/a.b"));
+      driver.runCalls(directory, put);
     } else {
-      driver.adoptions.writeAdoptableObject(key + "/a.b");
+      driver.producer.writeForeignObject(key + "/a.b", put.content());
     }
     driver.watchNamespace(3);
+    // The foreign object shows in the merged root once the directory's tombstone is pruned.
+    List<Consumer<Result>> appearances =
+        Stream.of(directory, put)
+            .filter(call -> !renamed)
+            .map(call -> driver.inspector.history().startCall(Inspector.CLIENT_ID, call))
+            .toList();
     scan.releaseMessages();
     driver.watchNamespace(3);
+    if (!renamed) {
+      driver.awaitPrunes();
+      appearances.forEach(recordResult -> recordResult.accept(new Result.Applied()));
+      driver.producer.markVisible(key + "/a.b");
+    }
   }
 
   /** A node that is about to claim a key resumes after its file has left and the name is pruned. */
