@@ -107,15 +107,14 @@ class RegressionTest {
   }
 
   @Test
-  void onlyAnImportAddsAnObjectWrittenUnderADeletedDirectory() {
+  void onlyAnImportAddsAnObjectWrittenUnderARecreatedDirectory() {
     var inspector = new Inspector(world, client, new History(world::nanoTime));
     bucket.putObject("old/deleted", "content");
     world.runFor(LAG);
     world.await(client.deleteAsync("/old", DeleteMode.RECURSIVE));
+    world.await(client.createDirectoriesAsync("/old"));
     world.runFor(Duration.ofSeconds(10));
     bucket.putObject("old/foreign", "content");
-    world.runFor(Duration.ofMinutes(1));
-    world.await(client.createDirectoriesAsync("/old"));
     world.runFor(Duration.ofMinutes(1));
     assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("old/");
 
