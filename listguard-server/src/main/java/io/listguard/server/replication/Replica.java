@@ -20,6 +20,7 @@ import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.DurableFiles;
+import io.listguard.server.storage.RowReader;
 import io.listguard.server.storage.RowStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -466,5 +467,9 @@ final class Replica implements RpcFactoryAdapter.Sender {
       node.stop();
     }
     rows.close();
+  }
+
+  RowReader getRows() {
+    return rows;
   }
 }

@@ -32,6 +32,7 @@ import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import io.listguard.server.replication.topology.TopologyStore;
 import io.listguard.server.storage.DurableFiles;
+import io.listguard.server.storage.RowReader;
 import io.listguard.server.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -238,6 +239,15 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   /** Returns the input of {@link Leadership#confirm(TermReport)}, if the node runs a replica. */
   public Optional<TermReport> reportTerm(int groupId) {
     return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::reportTerm);
+  }
+
+  /**
+   * Returns the rows of this node's replica of a group, if it has one. They are the result of some
+   * prefix of the committed log, and a read fails with an {@link IllegalStateException} while they
+   * are closed.
+   */
+  public Optional<RowReader> findRows(int groupId) {
+    return Optional.ofNullable(replicas.get(groupId)).map(Replica::getRows);
   }
 
   @Override
