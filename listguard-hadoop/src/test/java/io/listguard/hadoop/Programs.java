@@ -2,6 +2,7 @@ package io.listguard.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,5 +41,37 @@ final class Programs {
       process.destroyForcibly();
     }
     return Files.readAllLines(directory.resolve("stdout"));
+  }
+
+  /** Returns the class path of an unmodified Spark. */
+  static String resolveSpark(String artifact, String version) throws Exception {
+    Path classPathFile = Path.of("target", "spark-" + version + ".classpath").toAbsolutePath();
+    runCommand(
+        System.getenv(),
+        List.of(
+            System.getProperty("maven.home") + "/bin/mvn",
+            "--batch-mode",
+            "--file=../examples/spark/pom.xml",
+            "-Dspark.artifact=" + artifact,
+            "-Dspark.version=" + version,
+            "-Dmdep.outputFile=" + classPathFile,
+            "dependency:build-classpath"));
+    return Files.readString(classPathFile);
+  }
+
+  /** Runs Spark on the shaded jar. {@code arguments} are JVM options, a program and its own. */
+  static List<String> runSpark(String sparkClassPath, String... arguments) throws Exception {
+    Map<String, String> environment = SharedCluster.CLUSTER.getEnvironment();
+    String classPath =
+        String.join(
+            File.pathSeparator,
+            environment.get("HADOOP_CONF_DIR"),
+            SHADED_JAR,
+            "target/test-classes",
+            sparkClassPath);
+    List<String> command =
+        new ArrayList<>(List.of("@../examples/spark/jvm.options", "-cp", classPath));
+    command.addAll(List.of(arguments));
+    return runJava(environment, command.toArray(String[]::new));
   }
 }

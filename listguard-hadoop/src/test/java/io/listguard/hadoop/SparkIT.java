@@ -7,9 +7,6 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.protocol.listing.ListingEntry;
-import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -37,7 +34,7 @@ class SparkIT {
       throws Exception {
     List<Long> fileCounts =
         runExample(
-            resolveSpark(artifact, version),
+            Programs.resolveSpark(artifact, version),
             "-Dspark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol",
             killedNode);
 
@@ -52,7 +49,7 @@ class SparkIT {
       String artifact, String version, int algorithm, String killedNode) throws Exception {
     List<Long> fileCounts =
         runExample(
-            resolveSpark(artifact, version),
+            Programs.resolveSpark(artifact, version),
             "-Dspark.hadoop.mapreduce.fileoutputcommitter.algorithm.version=" + algorithm,
             killedNode);
 
@@ -94,32 +91,10 @@ class SparkIT {
 
   private static List<String> runSpark(String classPath, String option, String table)
       throws Exception {
-    return Programs.runJava(
-        CLUSTER.getEnvironment(),
-        "@../examples/spark/jvm.options",
+    return Programs.runSpark(
+        classPath,
         option,
-        "-cp",
-        String.join(
-            File.pathSeparator,
-            CLUSTER.getEnvironment().get("HADOOP_CONF_DIR"),
-            Programs.SHADED_JAR,
-            classPath),
         "../examples/spark/PartitionedTable.java",
         SharedCluster.getUri() + table);
-  }
-
-  private static String resolveSpark(String artifact, String version) throws Exception {
-    Path classPathFile = Path.of("target", "spark-" + version + ".classpath").toAbsolutePath();
-    Programs.runCommand(
-        System.getenv(),
-        List.of(
-            System.getProperty("maven.home") + "/bin/mvn",
-            "--batch-mode",
-            "--file=../examples/spark/pom.xml",
-            "-Dspark.artifact=" + artifact,
-            "-Dspark.version=" + version,
-            "-Dmdep.outputFile=" + classPathFile,
-            "dependency:build-classpath"));
-    return Files.readString(classPathFile);
   }
 }

@@ -1,15 +1,18 @@
 package io.listguard.hadoop.commit;
 
-import com.google.common.collect.ImmutableSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.listguard.client.CreateOptions;
+import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.commit.TreeMerge.Move;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -20,32 +23,48 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Publishes all files of a job at one instant. The job is staged beside its output directory:
+ * Publishes all files of a job's output at one instant. They are staged beside the output
+ * directory, in {@code _temporary-JOB-HASH}, where the hash is of the output's name:
  *
  * <pre>
- * _temporary-JOB/JOB_ATTEMPT/attempts/TASK_ATTEMPT/output/   the files of a running attempt
- * _temporary-JOB/JOB_ATTEMPT/attempts/TASK_ATTEMPT/marker
- * _temporary-JOB/JOB_ATTEMPT/committed/TASK                  the marker of the attempt that won
- * _temporary-JOB/JOB_ATTEMPT/output/                         the files of all committed tasks
+ * JOB_ATTEMPT/started/                        created by the one job that owns this id
+ * JOB_ATTEMPT/attempts/TASK_ATTEMPT/output/   the files of a running attempt
+ * JOB_ATTEMPT/attempts/TASK_ATTEMPT/marker
+ * JOB_ATTEMPT/committed/TASK                  the marker of the attempt that won
+ * JOB_ATTEMPT/output/                         the files of all committed tasks
+ * published/                                  the marker of the job attempt that won
  * </pre>
  *
- * <p>Invariant: the job's output holds all files of at most one attempt of each task, because an
- * attempt moves its files and its marker in one batch, and the marker replaces nothing. The job
- * commit renames {@code committed/} first, after which no attempt can commit.
+ * <p>Invariant: the output receives all files of at most one attempt of each task, from at most one
+ * attempt of the job, because each commit is a {@link MarkedBatch}. The job commit first renames
+ * {@code committed/} to {@code sealed/}, after which no task can commit.
  *
  * <p>The superclass is inactive; Spark asks only a {@link FileOutputCommitter} for its work path.
  */
 public class AtomicCommitter extends FileOutputCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(AtomicCommitter.class);
 
-  private final ListGuardFileSystem fileSystem;
-  private final ListGuardClient client;
+  private enum JobState {
+    /** This instance has not set up the job, though another one may have. */
+    INITIAL,
+    STARTED,
+    /** The staging directory belongs to another job. */
+    REFUSED,
+    PUBLISHED
+  }
+
+  protected final ListGuardFileSystem fileSystem;
+  protected final ListGuardClient client;
   private final Path outputDirectory;
   private final Path jobDirectory;
-  private final Path attemptDirectory;
+  private final int jobAttempt;
   private final String jobAttemptPath;
+  private final Move jobMarker;
+  private final MarkedBatch jobCommit;
+  private final Path attemptDirectory;
+  private volatile JobState state = JobState.INITIAL;
 
-  /** Creates a committer. {@code jobId} is unique, and equal in the job's driver and tasks. */
+  /** Creates a committer. {@code jobId} is equal in the job's driver and tasks. */
   public AtomicCommitter(Path outputPath, TaskAttemptContext context, String jobId)
       throws IOException {
     super(null, context);
@@ -56,38 +75,76 @@ public class AtomicCommitter extends FileOutputCommitter {
     fileSystem = listGuard;
     client = fileSystem.getClient();
     outputDirectory = fileSystem.makeQualified(outputPath);
-    Path parent = Objects.requireNonNullElse(outputDirectory.getParent(), outputDirectory);
-    jobDirectory = new Path(parent, PENDING_DIR_NAME + "-" + jobId);
-    int jobAttempt = context.getConfiguration().getInt(MRJobConfig.APPLICATION_ATTEMPT_ID, 0);
-    jobAttemptPath = fileSystem.toClientPath(jobDirectory) + "/" + jobAttempt;
+    jobDirectory = getJobDirectory(outputDirectory, jobId);
+    jobAttempt = context.getConfiguration().getInt(MRJobConfig.APPLICATION_ATTEMPT_ID, 0);
+    String jobPath = fileSystem.toClientPath(jobDirectory);
+    jobAttemptPath = jobPath + "/" + jobAttempt;
+    jobMarker = new Move(jobAttemptPath + "/sealed", jobPath + "/published");
+    jobCommit = new MarkedBatch(client, jobMarker);
     attemptDirectory =
         new Path(jobDirectory, jobAttempt + "/attempts/" + context.getTaskAttemptID());
   }
 
-  /** Returns the paths that the job commit deletes at the instant at which it publishes. */
-  protected Collection<Path> getReplacedPaths() {
-    return List.of();
+  /** The output's name is hashed, because Spark reads a directory whose name contains "=". */
+  private static Path getJobDirectory(Path output, String jobId) {
+    long nameHash = Hashing.sha256().hashString(output.getName(), UTF_8).asLong();
+    return new Path(
+        Objects.requireNonNullElse(output.getParent(), output),
+        "%s-%s-%016x".formatted(PENDING_DIR_NAME, jobId, nameHash));
   }
 
-  /** Returns whether each partition that the job wrote replaces the existing one. */
-  protected boolean isReplacingPartitions() {
-    return false;
+  /** Returns the rules of the job commit, or throws to refuse it. Every new plan calls it again. */
+  protected CommitRules getRules(JobContext context) throws IOException {
+    return CommitRules.APPEND;
+  }
+
+  /** Returns the client path of {@code name} in the directory of this attempt of the job. */
+  protected final String getStagingPath(String name) {
+    return jobAttemptPath + "/" + name;
+  }
+
+  protected final String getStagedOutputPath() {
+    return getStagingPath("output");
+  }
+
+  protected static boolean isMarkingSuccess(JobContext context) {
+    return context.getConfiguration().getBoolean(SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true);
   }
 
   @Override
-  public Path getOutputPath() {
+  public final Path getOutputPath() {
     return outputDirectory;
   }
 
   @Override
-  public Path getWorkPath() {
+  public Path getWorkPath() throws IOException {
     return new Path(attemptDirectory, "output");
   }
 
   @Override
   public void setupJob(JobContext context) throws IOException {
-    for (String name : List.of("/attempts", "/committed", "/output")) {
-      client.createDirectories(jobAttemptPath + name);
+    if (state != JobState.STARTED) {
+      state = JobState.REFUSED;
+      if (client.exists(jobMarker.destination()) || !tryStartJob()) {
+        throw new FileAlreadyExistsException(
+            "A job with the same id writes to %s, or did not clean up. If it has ended, delete %s."
+                .formatted(outputDirectory, jobDirectory));
+      }
+      state = JobState.STARTED;
+    }
+    for (String name : List.of("attempts", "committed", "output")) {
+      client.createDirectories(getStagingPath(name));
+    }
+  }
+
+  private boolean tryStartJob() throws IOException {
+    client.createDirectories(jobAttemptPath);
+    try {
+      client.createDirectory(getStagingPath("started"));
+      return true;
+    } catch (ListGuardException e) {
+      ignoreCodes(e, ErrorCode.ALREADY_EXISTS);
+      return false;
     }
   }
 
@@ -109,11 +166,10 @@ public class AtomicCommitter extends FileOutputCommitter {
   public void commitTask(TaskAttemptContext context) throws IOException {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
     TaskID task = context.getTaskAttemptID().getTaskID();
-    String marker = jobAttemptPath + "/committed/" + task.getTaskType() + "-" + task.getId();
-    new TreeMerge(client, Set.of(), /* replacePartitions= */ false)
-        .mergeOnce(
-            new Move(attemptPath + "/output", jobAttemptPath + "/output"),
-            new Move(attemptPath + "/marker", marker));
+    String marker = getStagingPath("committed/" + task.getTaskType() + "-" + task.getId());
+    var output = new Move(attemptPath + "/output", getStagedOutputPath());
+    new MarkedBatch(client, new Move(attemptPath + "/marker", marker))
+        .applyOnce(() -> new TreeMerge(client, CommitRules.APPEND).planBatch(output));
   }
 
   @Override
@@ -121,31 +177,76 @@ public class AtomicCommitter extends FileOutputCommitter {
     fileSystem.delete(attemptDirectory, /* recursive= */ true);
   }
 
+  /** May be repeated after a failure, and on the same instance also after a success. */
   @Override
-  public void commitJob(JobContext context) throws IOException {
-    var marker = new Move(jobAttemptPath + "/sealed", jobAttemptPath + "/published");
-    client.rename(jobAttemptPath + "/committed", marker.source());
-    String stagedOutput = jobAttemptPath + "/output";
-    if (context.getConfiguration().getBoolean(SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, true)) {
-      client.put(stagedOutput + "/" + SUCCEEDED_FILE_NAME, new byte[0], CreateOptions.OVERWRITE);
+  public synchronized void commitJob(JobContext context) throws IOException {
+    if (state == JobState.PUBLISHED) {
+      return;
     }
-    Set<String> deletedPaths =
-        getReplacedPaths().stream()
-            .map(fileSystem::toClientPath)
-            .collect(ImmutableSet.toImmutableSet());
-    new TreeMerge(client, deletedPaths, isReplacingPartitions())
-        .mergeOnce(new Move(stagedOutput, fileSystem.toClientPath(outputDirectory)), marker);
+    if (state == JobState.REFUSED) {
+      throw new IOException("Cannot commit " + outputDirectory + ": setupJob failed");
+    }
+    var output = new Move(getStagedOutputPath(), fileSystem.toClientPath(outputDirectory));
+    jobCommit.applyOnce(
+        () -> {
+          sealOutput(context);
+          return new TreeMerge(client, getRules(context)).planBatch(output);
+        });
+    state = JobState.PUBLISHED;
     try {
-      cleanupJob(context);
+      fileSystem.delete(jobDirectory, /* recursive= */ true);
     } catch (IOException e) {
       LOG.warn("The job is committed, but {} was not deleted", jobDirectory, e);
     }
   }
 
+  private void sealOutput(JobContext context) throws IOException {
+    try {
+      client.rename(getStagingPath("committed"), jobMarker.source());
+    } catch (ListGuardException e) {
+      ignoreCodes(e, ErrorCode.NOT_FOUND);
+      if (!client.exists(jobMarker.source())) {
+        throw new IOException(
+            "Cannot commit %s: the job has already ended, or %s was deleted"
+                .formatted(outputDirectory, jobDirectory),
+            e);
+      }
+    }
+    if (isMarkingSuccess(context)) {
+      String path = getStagedOutputPath() + "/" + SUCCEEDED_FILE_NAME;
+      client.put(path, new byte[0], CreateOptions.OVERWRITE);
+    }
+  }
+
+  /**
+   * Cancels this attempt of the job and the earlier ones. It keeps later attempts, and the marker
+   * that tells whether a commit with an unknown outcome was applied.
+   */
   @Override
   @SuppressWarnings("deprecation") // The inherited abortJob calls it.
   public void cleanupJob(JobContext context) throws IOException {
-    fileSystem.delete(jobDirectory, /* recursive= */ true);
+    if (state == JobState.REFUSED) {
+      return;
+    }
+    for (int attempt = jobAttempt; attempt >= 0; attempt--) {
+      fileSystem.delete(new Path(jobDirectory, String.valueOf(attempt)), /* recursive= */ true);
+    }
+    deleteIfEmpty(jobDirectory);
+  }
+
+  protected final void deleteIfEmpty(Path directory) throws IOException {
+    try {
+      client.delete(fileSystem.toClientPath(directory), DeleteMode.EMPTY_DIRECTORY);
+    } catch (ListGuardException e) {
+      ignoreCodes(e, ErrorCode.NOT_FOUND, ErrorCode.DIRECTORY_NOT_EMPTY);
+    }
+  }
+
+  private static void ignoreCodes(ListGuardException failure, ErrorCode... codes)
+      throws ListGuardException {
+    if (!List.of(codes).contains(failure.getCode())) {
+      throw failure;
+    }
   }
 
   @Override
@@ -154,6 +255,7 @@ public class AtomicCommitter extends FileOutputCommitter {
     return false;
   }
 
+  /** A new application master could not tell that a cleaned-up job was published. */
   @Override
   public boolean isCommitJobRepeatable(JobContext context) {
     return false;

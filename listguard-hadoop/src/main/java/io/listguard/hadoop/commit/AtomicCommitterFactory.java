@@ -1,6 +1,8 @@
 package io.listguard.hadoop.commit;
 
+import io.listguard.hadoop.spark.SparkSqlCommitter;
 import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
@@ -11,10 +13,19 @@ public final class AtomicCommitterFactory extends PathOutputCommitterFactory {
   /** Spark's Hadoop job ids are not unique, and differ between its driver and its tasks. */
   private static final String SPARK_JOB_UUID = "spark.sql.sources.writeJobUUID";
 
+  private static final String SPARK_SQL_CLASS = "org.apache.spark.sql.execution.SQLExecution";
+
   @Override
   public PathOutputCommitter createOutputCommitter(Path outputPath, TaskAttemptContext context)
       throws IOException {
-    String jobId = context.getConfiguration().get(SPARK_JOB_UUID, context.getJobID().toString());
-    return new AtomicCommitter(outputPath, context, jobId);
+    Configuration configuration = context.getConfiguration();
+    String sparkJobId = configuration.get(SPARK_JOB_UUID);
+    if (sparkJobId == null) {
+      return new MapReduceCommitter(outputPath, context, context.getJobID().toString());
+    }
+    return configuration.getClassByNameOrNull(SPARK_SQL_CLASS) != null
+            && SparkSqlCommitter.supportsRunningCommand(outputPath)
+        ? new SparkSqlCommitter(outputPath, context, sparkJobId)
+        : new MapReduceCommitter(outputPath, context, sparkJobId);
   }
 }

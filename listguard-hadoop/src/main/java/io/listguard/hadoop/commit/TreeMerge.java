@@ -6,95 +6,47 @@ import com.google.common.collect.Lists;
 import io.listguard.client.Batch;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
-import io.listguard.client.ListGuardException;
-import io.listguard.client.OutcomeUnknownException;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
 import io.listguard.hadoop.HadoopErrors;
+import io.listguard.hadoop.commit.CommitRules.ConflictAction;
 import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves everything under one directory into another in one batch. A directory that the destination
- * lacks moves as a whole; only directories that exist on both sides move file by file.
+ * Plans the batch that moves everything under one directory into another. A directory that the
+ * destination lacks moves as a whole; only directories that exist on both sides move file by file.
  *
- * @param deletedPaths paths that the same batch deletes first, if they exist
- * @param replacePartitions whether a subdirectory that holds files replaces its counterpart
+ * <p>Invariant: the index refuses the batch if a path that it deletes has disappeared or a
+ * destination has appeared since it was planned. So the rules hold at the instant of the commit.
  */
-record TreeMerge(ListGuardClient client, Set<String> deletedPaths, boolean replacePartitions) {
-  private static final int MAX_UNKNOWN_OUTCOMES = 5;
+record TreeMerge(ListGuardClient client, CommitRules rules) {
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
 
-  record Move(String source, String destination) {
-    Move resolveChild(String name) {
-      return new Move(
-          source + "/" + name, (destination.equals("/") ? "" : destination) + "/" + name);
-    }
-  }
-
-  /** A directory's move, with its entries if its destination exists. */
+  /** A move, with the entries of its source if its destination exists. */
   private record Inspection(Move move, @Nullable Listing entries) {}
 
-  /**
-   * Merges {@code root}, whose source must not change meanwhile, unless the destination of {@code
-   * marker} exists. The batch renames the marker too, so at most one batch is ever applied, and it
-   * is safe to plan another after a conflict or an unknown outcome.
-   */
-  void mergeOnce(Move root, Move marker) throws IOException {
-    Batch refusedBatch = null;
-    int unknownOutcomeCount = 0;
-    while (true) {
-      Batch batch = null;
-      try {
-        batch = planBatch(root, marker);
-        client.apply(batch);
-        return;
-      } catch (ListGuardException e) {
-        if (isMarkerMoved(marker)) {
-          return;
-        }
-        boolean retryable =
-            switch (e.getCode()) {
-              case OUTCOME_UNKNOWN -> ++unknownOutcomeCount < MAX_UNKNOWN_OUTCOMES;
-              case ALREADY_EXISTS, NOT_FOUND -> batch != null && !batch.equals(refusedBatch);
-              default -> false;
-            };
-        if (!retryable) {
-          throw unknownOutcomeCount == 0
-              ? e
-              : new OutcomeUnknownException(root.destination() + " may have been committed", e);
-        }
-        refusedBatch = batch;
-      }
-    }
-  }
-
-  /** Returns false also if the index cannot answer. */
-  private boolean isMarkerMoved(Move marker) throws IOException {
-    return HadoopErrors.awaitResult(
-        client.existsAsync(marker.destination()).exceptionally(unused -> false));
-  }
-
-  private Batch planBatch(Move root, Move marker) throws IOException {
-    Batch batch = new Batch().rename(marker.source(), marker.destination(), /* overwrite= */ false);
-    for (String path : deletedPaths) {
-      if (client.exists(path)) {
-        batch.delete(path, DeleteMode.RECURSIVE);
+  /** The source of {@code root} must not change until the batch is applied. */
+  Batch planBatch(Move root) throws IOException {
+    var batch = new Batch();
+    for (var rule : rules.actionsByPath().entrySet()) {
+      if (rule.getValue() == ConflictAction.REPLACE && client.exists(rule.getKey())) {
+        batch.delete(rule.getKey(), DeleteMode.RECURSIVE);
       }
     }
     List<Move> level = List.of(root);
     while (!level.isEmpty()) {
       List<Move> nextLevel = new ArrayList<>();
       for (List<Move> group : Lists.partition(level, MAX_CONCURRENT_DIRECTORIES)) {
-        for (Inspection directory :
+        for (Inspection inspection :
             HadoopErrors.awaitResult(Futures.mapAll(group, this::inspectMove))) {
-          boolean replaceable = replacePartitions && !directory.move().equals(root);
-          nextLevel.addAll(planDirectory(directory, replaceable, batch));
+          boolean replaceable = rules.replacePartitions() && !inspection.move().equals(root);
+          nextLevel.addAll(planMove(inspection, replaceable, batch));
         }
       }
       level = nextLevel;
@@ -102,10 +54,14 @@ record TreeMerge(ListGuardClient client, Set<String> deletedPaths, boolean repla
     return batch;
   }
 
+  private @Nullable ConflictAction getAction(Move move) {
+    return rules.actionsByPath().get(move.destination());
+  }
+
   private CompletableFuture<Inspection> inspectMove(Move move) {
-    var wholeDirectory = completedFuture(new Inspection(move, null));
-    if (deletedPaths.contains(move.destination())) {
-      return wholeDirectory;
+    var wholeMove = completedFuture(new Inspection(move, null));
+    if (getAction(move) == ConflictAction.REPLACE) {
+      return wholeMove;
     }
     return client
         .existsAsync(move.destination())
@@ -113,31 +69,42 @@ record TreeMerge(ListGuardClient client, Set<String> deletedPaths, boolean repla
             exists ->
                 exists
                     ? client.listAsync(move.source()).thenApply(all -> new Inspection(move, all))
-                    : wholeDirectory);
+                    : wholeMove);
   }
 
-  /** Adds the operations of one directory and returns the subdirectories that remain. */
-  private static List<Move> planDirectory(Inspection directory, boolean replaceable, Batch batch) {
-    Move move = directory.move();
-    Listing entries = directory.entries();
-    List<Move> subdirectories = new ArrayList<>();
-    if (entries == null) {
-      batch.rename(move.source(), move.destination(), /* overwrite= */ false);
+  /** Adds the operations of one move and returns the children that remain to be inspected. */
+  private List<Move> planMove(Inspection inspection, boolean replaceable, Batch batch)
+      throws FileAlreadyExistsException {
+    Move move = inspection.move();
+    Listing entries = inspection.entries();
+    ConflictAction action = getAction(move);
+    if (entries == null || action == ConflictAction.REPLACE_IF_EMPTY) {
+      batch.rename(move.source(), move.destination(), /* overwrite= */ entries != null);
+    } else if (action == ConflictAction.FAIL) {
+      throw new FileAlreadyExistsException(
+          "%s was created while this job ran, so the job published nothing. Check whether the job was started twice."
+              .formatted(move.destination()));
     } else if (replaceable && !entries.stream().allMatch(ListingEntry::isDirectory)) {
       batch
           .delete(move.destination(), DeleteMode.RECURSIVE)
           .rename(move.source(), move.destination(), /* overwrite= */ false);
-    } else {
-      for (ListingEntry entry : entries) {
-        Move child = move.resolveChild(entry.name());
-        if (entry.isDirectory()) {
-          subdirectories.add(child);
-        } else {
-          // A file such as _SUCCESS is replaced, but a name clash must not destroy data.
-          batch.rename(child.source(), child.destination(), entry.name().startsWith("_"));
-        }
+    } else if (action != ConflictAction.SKIP) {
+      return planEntries(move, entries, batch);
+    }
+    return List.of();
+  }
+
+  private List<Move> planEntries(Move directory, Listing entries, Batch batch) {
+    List<Move> remaining = new ArrayList<>();
+    for (ListingEntry entry : entries) {
+      Move child = directory.resolveChild(entry.name());
+      if (entry.isDirectory() || getAction(child) != null) {
+        remaining.add(child);
+      } else {
+        // A file such as _SUCCESS is replaced, but a name clash must not destroy data.
+        batch.rename(child.source(), child.destination(), entry.name().startsWith("_"));
       }
     }
-    return subdirectories;
+    return remaining;
   }
 }

@@ -1,11 +1,9 @@
 package io.listguard.hadoop.spark;
 
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.commit.AtomicCommitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -16,7 +14,7 @@ import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtoc
 
 /**
  * The value for {@code spark.sql.sources.commitProtocolClass}. It commits {@code listguard://}
- * output with an {@link AtomicCommitter} and defers the deletes of an overwrite to the job commit.
+ * output with a {@link SparkSqlCommitter} and defers the deletes of an overwrite to the job commit.
  * Other output keeps Spark's default behaviour.
  *
  * <p>No overridden method has a Scala collection in its signature, so that one class file links
@@ -28,10 +26,14 @@ public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol
   private final String jobId;
   private final String outputPath;
   private final boolean replacePartitions;
-  private final List<Path> replacedPaths = new ArrayList<>();
+  private final List<Path> deletedPaths = new ArrayList<>();
 
   public AtomicCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite) {
-    super(jobId, outputPath, dynamicPartitionOverwrite && !isListGuardPath(outputPath));
+    // Without a path, the superclass makes no call that could fail a job after its commit.
+    super(
+        jobId,
+        isListGuardPath(outputPath) ? "" : outputPath,
+        dynamicPartitionOverwrite && !isListGuardPath(outputPath));
     this.jobId = jobId;
     this.outputPath = outputPath;
     this.replacePartitions = dynamicPartitionOverwrite;
@@ -47,17 +49,8 @@ public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol
       return super.setupCommitter(context);
     }
     try {
-      return new AtomicCommitter(new Path(outputPath), context, jobId) {
-        @Override
-        protected Collection<Path> getReplacedPaths() {
-          return replacedPaths;
-        }
-
-        @Override
-        protected boolean isReplacingPartitions() {
-          return replacePartitions;
-        }
-      };
+      return new SparkSqlCommitter(
+          new Path(outputPath), context, jobId, deletedPaths, replacePartitions);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -66,7 +59,7 @@ public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
     return isListGuardPath(outputPath)
-        ? replacedPaths.add(path)
+        ? deletedPaths.add(path)
         : super.deleteWithJob(fileSystem, path, recursive);
   }
 

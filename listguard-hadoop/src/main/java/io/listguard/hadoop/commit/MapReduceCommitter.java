@@ -1,0 +1,134 @@
+package io.listguard.hadoop.commit;
+
+import io.listguard.hadoop.commit.CommitRules.ConflictAction;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The committer of an {@code OutputFormat}, which has no save mode. A job that requires a new
+ * output, or found it absent, fails if another job has committed there first.
+ *
+ * <p>A task may mix formats that use the committer factory with formats that do not, as {@code
+ * MultipleOutputs} with Parquet does. Its files are committed whichever kind set the task up.
+ */
+final class MapReduceCommitter extends AtomicCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(MapReduceCommitter.class);
+  private static final String NEW_OUTPUT_FLAG = "new-output";
+
+  private final Path stockWorkPath;
+  private final Path stockJobPath;
+  private final boolean hasUniqueAttemptIds;
+  private volatile boolean taskSetUp;
+
+  MapReduceCommitter(Path outputPath, TaskAttemptContext context, String jobId) throws IOException {
+    super(outputPath, context, jobId);
+    stockWorkPath = FileOutputCommitter.getTaskAttemptPath(context, getOutputPath());
+    stockJobPath = FileOutputCommitter.getJobAttemptPath(context, getOutputPath());
+    hasUniqueAttemptIds = jobId.equals(context.getJobID().toString());
+  }
+
+  @Override
+  public void setupJob(JobContext context) throws IOException {
+    super.setupJob(context);
+    Path checkedOutput = FileOutputFormat.getOutputPath(context);
+    if (checkedOutput != null
+        && checkedOutput.toUri().getPath().equals(getOutputPath().toUri().getPath())
+        && (wasAbsentAtSubmission(context) || !fileSystem.exists(getOutputPath()))) {
+      client.createDirectories(getStagingPath(NEW_OUTPUT_FLAG));
+    }
+  }
+
+  /** A job can wait in a queue for a long time after its format has checked the output. */
+  private static boolean wasAbsentAtSubmission(JobContext context) throws IOException {
+    Configuration configuration = context.getConfiguration();
+    if (configuration.get(MRJobConfig.MAPREDUCE_JOB_DIR) == null) {
+      return false;
+    }
+    try {
+      Class<?> format = context.getOutputFormatClass();
+      if (format == LazyOutputFormat.class) {
+        format = configuration.getClass(LazyOutputFormat.OUTPUT_FORMAT, format);
+      }
+      return format.getMethod("checkOutputSpecs", JobContext.class).getDeclaringClass()
+          == FileOutputFormat.class;
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Cannot inspect the output format of " + context.getJobID(), e);
+    }
+  }
+
+  /**
+   * The job's own side files and nested outputs may have created the directory, so the success
+   * marker is the evidence of another job, where there is one.
+   */
+  @Override
+  protected CommitRules getRules(JobContext context) throws IOException {
+    if (!client.exists(getStagingPath(NEW_OUTPUT_FLAG))) {
+      return CommitRules.APPEND;
+    }
+    Path evidence =
+        isMarkingSuccess(context)
+            ? new Path(getOutputPath(), SUCCEEDED_FILE_NAME)
+            : getOutputPath();
+    return CommitRules.of(fileSystem.toClientPath(evidence), ConflictAction.FAIL);
+  }
+
+  @Override
+  public void setupTask(TaskAttemptContext context) throws IOException {
+    super.setupTask(context);
+    taskSetUp = true;
+  }
+
+  @Override
+  public Path getWorkPath() throws IOException {
+    boolean isStockJob =
+        !taskSetUp && !client.exists(getStagedOutputPath()) && fileSystem.exists(stockJobPath);
+    return isStockJob ? stockWorkPath : super.getWorkPath();
+  }
+
+  @Override
+  public void commitTask(TaskAttemptContext context) throws IOException {
+    if (hasUniqueAttemptIds && fileSystem.exists(stockWorkPath)) {
+      var stockFiles =
+          new Move(
+              fileSystem.toClientPath(stockWorkPath), fileSystem.toClientPath(super.getWorkPath()));
+      client.apply(new TreeMerge(client, CommitRules.APPEND).planBatch(stockFiles));
+      deleteStockWorkPath();
+    }
+    super.commitTask(context);
+  }
+
+  @Override
+  public void abortTask(TaskAttemptContext context) throws IOException {
+    super.abortTask(context);
+    deleteStockWorkPath();
+  }
+
+  private void deleteStockWorkPath() throws IOException {
+    if (hasUniqueAttemptIds) {
+      fileSystem.delete(stockWorkPath, /* recursive= */ true);
+    }
+  }
+
+  @Override
+  public synchronized void commitJob(JobContext context) throws IOException {
+    super.commitJob(context);
+    try {
+      if (fileSystem.exists(stockWorkPath.getParent())) {
+        deleteIfEmpty(stockWorkPath.getParent());
+        deleteIfEmpty(stockJobPath);
+        deleteIfEmpty(stockJobPath.getParent());
+      }
+    } catch (IOException e) {
+      LOG.warn("The job is committed, but {} was not deleted", stockJobPath, e);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.listguard.hadoop.spark;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Calls the Spark methods whose return types differ between its supported versions. */
+final class ScalaCalls {
+  private ScalaCalls() {}
+
+  static Object callMethod(Object target, String name, Object... arguments) {
+    try {
+      return Arrays.stream(target.getClass().getMethods())
+          .filter(method -> method.getName().equals(name))
+          .filter(method -> method.getParameterCount() == arguments.length)
+          .findAny()
+          .orElseThrow(() -> new NoSuchMethodException(name))
+          .invoke(target, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Cannot call " + name + " of " + target.getClass(), e);
+    }
+  }
+
+  /** Calls a method that returns a {@code Seq}, a different type in Scala 2.12 and 2.13. */
+  static <T> List<T> getSequence(
+      Class<T> elementType, Object target, String name, Object... arguments) {
+    var iterator = ((scala.collection.Iterable<?>) callMethod(target, name, arguments)).iterator();
+    List<T> elements = new ArrayList<>();
+    while (iterator.hasNext()) {
+      elements.add(elementType.cast(iterator.next()));
+    }
+    return elements;
+  }
+}

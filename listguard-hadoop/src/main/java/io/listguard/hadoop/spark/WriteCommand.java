@@ -1,0 +1,138 @@
+package io.listguard.hadoop.spark;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkContext$;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.internal.SessionState;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+
+/**
+ * A command that is writing files in this thread of a Spark driver. Spark tells a commit protocol
+ * neither the save mode nor the static partitions, so they are read from the running query.
+ */
+record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session) {
+
+  /** Returns several commands for a multi-insert, and none for a writer of another kind. */
+  static List<WriteCommand> findRunning(Path output) {
+    Long id = getExecutionId(SQLExecution.EXECUTION_ID_KEY());
+    QueryExecution execution = id == null ? null : SQLExecution.getQueryExecution(id);
+    if (execution == null) {
+      return List.of();
+    }
+    var session = (SparkSession) ScalaCalls.callMethod(execution, "sparkSession");
+    return findCommands(execution.analyzed(), InsertIntoHadoopFsRelationCommand.class)
+        .filter(plan -> plan.outputPath().equals(output))
+        .map(plan -> new WriteCommand(plan, session.sessionState()))
+        .toList();
+  }
+
+  private static @Nullable Long getExecutionId(String property) {
+    Option<SparkContext> context = SparkContext$.MODULE$.getActive();
+    String id = context.isEmpty() ? null : context.get().getLocalProperty(property);
+    return id == null ? null : Long.valueOf(id);
+  }
+
+  private static <T> Stream<T> findCommands(LogicalPlan plan, Class<T> type) {
+    if (plan instanceof Command) {
+      return Stream.of(plan).filter(type::isInstance).map(type::cast);
+    }
+    return ScalaCalls.getSequence(LogicalPlan.class, plan, "children").stream()
+        .flatMap(child -> findCommands(child, type));
+  }
+
+  /**
+   * Returns the enclosing {@code CREATE TABLE AS SELECT}. It writes in overwrite mode whatever its
+   * own mode is, and adds the table to the catalog afterwards.
+   */
+  Optional<CreateDataSourceTableAsSelectCommand> findTableCreation() {
+    Long rootId = getExecutionId(SQLExecution.EXECUTION_ROOT_ID_KEY());
+    Long id = getExecutionId(SQLExecution.EXECUTION_ID_KEY());
+    if (rootId == null || id == null || plan.catalogTable().isDefined()) {
+      return Optional.empty();
+    }
+    return LongStream.range(rootId, id)
+        .mapToObj(SQLExecution::getQueryExecution)
+        .filter(Objects::nonNull)
+        .flatMap(
+            execution ->
+                findCommands(execution.analyzed(), CreateDataSourceTableAsSelectCommand.class))
+        .filter(creation -> isLocatedAtOutput(creation.table()))
+        .findFirst();
+  }
+
+  private boolean isLocatedAtOutput(CatalogTable table) {
+    Path output = plan.outputPath();
+    return table.storage().locationUri().isDefined()
+        ? new Path(table.location()).toUri().getPath().equals(output.toUri().getPath())
+        : table.identifier().table().equalsIgnoreCase(output.getName());
+  }
+
+  /** Returns the output directory, followed by the partition values that the statement names. */
+  Path getTargetPath() {
+    return getPartitionPath(plan.staticPartitions());
+  }
+
+  private Path getPartitionPath(scala.collection.Map<String, String> valuesByColumn) {
+    Path path = plan.outputPath();
+    for (Attribute column : getPartitionColumns()) {
+      Option<String> value = valuesByColumn.get(column.name());
+      if (value.isDefined()) {
+        path =
+            path.suffix(
+                "/" + ExternalCatalogUtils.getPartitionPathString(column.name(), value.get()));
+      }
+    }
+    return path;
+  }
+
+  /** Returns the number of directory levels between the target path and the files. */
+  int getDynamicPartitionCount() {
+    return getPartitionColumns().size() - plan.staticPartitions().size();
+  }
+
+  private List<Attribute> getPartitionColumns() {
+    return ScalaCalls.getSequence(Attribute.class, plan, "partitionColumns");
+  }
+
+  boolean hasCatalogPartitions() {
+    return session.conf().manageFilesourcePartitions()
+        && plan.catalogTable().isDefined()
+        && plan.catalogTable().get().tracksPartitionsInCatalog()
+        && !getPartitionColumns().isEmpty();
+  }
+
+  /** Returns whether a partition that the command may change is not at its default path. */
+  boolean hasCustomLocations() {
+    if (!hasCatalogPartitions()) {
+      return false;
+    }
+    CatalogTable table = plan.catalogTable().get();
+    return ScalaCalls.getSequence(
+            CatalogTablePartition.class,
+            session.catalog(),
+            "listPartitions",
+            table.identifier(),
+            Option.apply(plan.staticPartitions()))
+        .stream()
+        .anyMatch(
+            partition ->
+                !new Path(partition.location()).equals(getPartitionPath(partition.spec())));
+  }
+}

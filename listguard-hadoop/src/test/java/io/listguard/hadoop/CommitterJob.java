@@ -1,0 +1,76 @@
+package io.listguard.hadoop;
+
+import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
+
+import io.listguard.client.listing.ListOptions;
+import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.protocol.listing.ListingEntry;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobStatus;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+
+/** Calls the committer of one output as MapReduce does, with one instance for each task. */
+final class CommitterJob {
+  final Configuration configuration = SharedCluster.createConfiguration();
+  private final Path output;
+  private final int jobNumber;
+  private PathOutputCommitter driver;
+
+  CommitterJob(String outputPath, int jobNumber) {
+    this.output = new Path(SharedCluster.getUri() + outputPath);
+    this.jobNumber = jobNumber;
+    configuration.set(FileOutputFormat.OUTDIR, output.toString());
+    configuration.set(
+        "mapreduce.outputcommitter.factory.scheme.listguard",
+        AtomicCommitterFactory.class.getName());
+  }
+
+  static List<String> listFiles(String path) throws IOException {
+    return SharedCluster.getFileSystem().getClient().list(path, ListOptions.RECURSIVE).stream()
+        .filter(entry -> !entry.isDirectory())
+        .map(ListingEntry::name)
+        .toList();
+  }
+
+  TaskAttemptContext createContext(int task) {
+    return new TaskAttemptContextImpl(
+        configuration, new TaskAttemptID("test", jobNumber, TaskType.MAP, task, 0));
+  }
+
+  PathOutputCommitter createCommitter(int task) throws IOException {
+    return PathOutputCommitterFactory.createCommitter(output, createContext(task));
+  }
+
+  CommitterJob setupJob() throws IOException {
+    driver = createCommitter(0);
+    driver.setupJob(createContext(0));
+    return this;
+  }
+
+  CommitterJob runTask(int task, String... fileNames) throws IOException {
+    PathOutputCommitter committer = createCommitter(task);
+    committer.setupTask(createContext(task));
+    for (String name : fileNames) {
+      touch(SharedCluster.getFileSystem(), new Path(committer.getWorkPath(), name));
+    }
+    committer.commitTask(createContext(task));
+    return this;
+  }
+
+  void commitJob() throws IOException {
+    driver.commitJob(createContext(0));
+  }
+
+  void abortJob() throws IOException {
+    driver.abortJob(createContext(0), JobStatus.State.FAILED);
+  }
+}

@@ -1,0 +1,56 @@
+package io.listguard.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** After each pair of {@link ConcurrentSparkJobs}, the table shows the successful jobs in order. */
+class ConcurrentSparkJobsIT {
+  @Test
+  @Tag("external-clients")
+  void jobsAreSerializableOnSpark3() throws Exception {
+    checkOutcomes(Programs.resolveSpark("spark-sql_2.12", "3.5.10"));
+  }
+
+  @Test
+  @Tag("spark")
+  void jobsAreSerializableOnSpark4() throws Exception {
+    checkOutcomes(Programs.resolveSpark("spark-sql_2.13", "4.3.0"));
+  }
+
+  private static void checkOutcomes(String classPath) throws Exception {
+    List<String> outcomes =
+        Programs.runSpark(
+            classPath,
+            "-Dspark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol",
+            ConcurrentSparkJobs.class.getName(),
+            SharedCluster.getUri() + "/" + UUID.randomUUID(),
+            "parquet");
+
+    assertThat(String.join("\n", outcomes) + "\n")
+        .isEqualTo(
+            """
+            new_path_overwrite succeeded slow/1 slow/2
+            new_path_errorifexists failed fast/2 fast/3
+            new_path_ignore succeeded fast/2 fast/3
+            new_path_append succeeded fast/2 fast/3 slow/1 slow/2
+            old_path_overwrite succeeded slow/1 slow/2
+            old_path_append succeeded fast/2 fast/3 slow/1 slow/2
+            new_path_dynamic succeeded fast/3 slow/1 slow/2
+            failed_path_overwrite failed old/0
+            new_static_partition succeeded old/0 slow/1
+            partition_if_not_exists succeeded fast/1 old/0
+            different_partitions succeeded fast/2 old/0 slow/1
+            dropped_partition failed fast/1
+            multi_insert succeeded new/0 new/1 old/0
+            new_table_errorifexists failed fast/2 fast/3
+            new_table_overwrite failed fast/2 fast/3
+            external_table failed fast/2
+            replaced_table succeeded new/1
+            failed_insert_overwrite failed old/0
+            """);
+  }
+}
