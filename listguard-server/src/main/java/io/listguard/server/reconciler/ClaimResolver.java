@@ -87,12 +87,14 @@ final class ClaimResolver {
   private final Schema schema;
   private final ClaimSender sender;
   private final UploadFence fence;
+  private final CopyChecker checker;
 
   ClaimResolver(ReconcilerContext context, ClaimSender sender, ObjectWriter writer) {
     this.context = context;
     this.schema = context.schema();
     this.sender = sender;
     this.fence = new UploadFence(context, writer);
+    this.checker = new CopyChecker(context, writer);
   }
 
   /** Resolves those of the claim {@code rows} that have settled. */
@@ -232,7 +234,10 @@ final class ClaimResolver {
     return directory.thenComposeAsync(
         view -> {
           var resolution = new Resolution(view);
-          return resolution.readSources(findings).thenCompose(unused -> resolution.run(findings));
+          return resolution
+              .readSources(findings)
+              .thenCompose(unused -> resolution.checkCopies(findings))
+              .thenCompose(unused -> resolution.run(findings));
         },
         context.scheduler());
   }
@@ -240,10 +245,12 @@ final class ClaimResolver {
   /** The decisions on one group of findings. */
   private final class Resolution {
     private final Optional<DirectoryView> view;
+
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
     private Map<String, ObjectSummary> replacedSources = Map.of();
     private Map<String, StoredRow> markers = Map.of();
+    private Map<String, String> incompleteCopies = Map.of();
     private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
 
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
@@ -280,6 +287,33 @@ final class ClaimResolver {
                 replacedSources = replaced;
                 markers = Maps.uniqueIndex(rows, MarkerKeeper::getObjectKey);
               });
+    }
+
+    /** Returns the default instance if the claim writes no copy, or if its source is gone. */
+    private FileEntry getSource(Claim claim) {
+      StoredRow marker = markers.get(claim.getWrite().getSourceMarkerKey());
+      return marker != null
+          ? MarkerKeeper.toSource(marker)
+          : view.map(live -> live.getSlot(claim.getWrite().getName()).getEntry().getFile())
+              .orElse(FileEntry.getDefaultInstance());
+    }
+
+    CompletableFuture<Void> checkCopies(Collection<Finding> findings) {
+      List<ClaimAttempt> shownCopies =
+          findings.stream()
+              .filter(finding -> finding.occupant() == Occupant.EXPECTED)
+              .map(Finding::settled)
+              .map(
+                  settled ->
+                      new ClaimAttempt(
+                          settled.key(),
+                          settled.claim(),
+                          getSource(settled.claim()),
+                          transaction -> {}))
+              .toList();
+      return checker
+          .findIncompleteCopies(shownCopies)
+          .thenAccept(found -> incompleteCopies = found);
     }
 
     CompletableFuture<Void> run(Collection<Finding> findings) {
@@ -362,13 +396,11 @@ final class ClaimResolver {
       } else if (finding.occupant() == Occupant.NONE && replacedSources.containsKey(name)) {
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (finding.occupant() == Occupant.NONE) {
-        retry(
-            settled,
-            sourceMarker == null
-                ? view.get().getSlot(name).getEntry().getFile()
-                : MarkerKeeper.toSource(sourceMarker));
+        retry(settled, getSource(claim));
       } else if (finding.occupant() == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
+      } else if (incompleteCopies.containsKey(settled.key())) {
+        postpone(settled, incompleteCopies.get(settled.key()));
       } else if (switchedNames.add(name)) {
         getDecision(settled).verifiedWrites.add(finding);
       } else {
@@ -449,11 +481,15 @@ final class ClaimResolver {
           .add(new ClaimAttempt(settled.key(), settled.claim(), source, settled.row()::delete));
     }
 
-    /** Moves the deadline without sending a request, so that the key is checked again later. */
     private void postponeForForeignObject(SettledClaim settled) {
+      postpone(settled, Problems.describeForeignObject(settled.key()));
+    }
+
+    /** Moves the deadline without sending a request, so that the key is checked again later. */
+    private void postpone(SettledClaim settled, String problem) {
       Claim.Builder claim =
           settled.claim().toBuilder()
-              .setProblem(Problems.describeForeignObject(settled.key()))
+              .setProblem(problem)
               .setDeadlineEpochSecond(
                   Math.max(
                       settled.claim().getDeadlineEpochSecond(),

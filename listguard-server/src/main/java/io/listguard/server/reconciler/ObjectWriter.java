@@ -26,12 +26,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +55,9 @@ final class ObjectWriter {
   private final ObjectStore store;
   private final BooleanSupplier ownsBucket;
   private final long maxSingleCopyBytes;
+  private final CopyAttributes attributes;
+  private final MultipartEtagDefect copyDefect = new MultipartEtagDefect();
+  private final MultipartEtagDefect deleteDefect = new MultipartEtagDefect();
   private final OptionalCondition putCondition = new OptionalCondition();
   private final OptionalCondition copyCondition = new OptionalCondition();
   private final OptionalCondition completionCondition = new OptionalCondition();
@@ -67,6 +70,7 @@ final class ObjectWriter {
     this.store = store;
     this.ownsBucket = ownsBucket;
     this.maxSingleCopyBytes = maxSingleCopyBytes;
+    this.attributes = new CopyAttributes(store, maxSingleCopyBytes);
   }
 
   static boolean hasStamp(ObjectHead head, Claim claim) {
@@ -80,46 +84,131 @@ final class ObjectWriter {
     return store;
   }
 
+  /** A single copy of a multipart object on Swift has one ETag in listings and another in HEAD. */
   boolean isCopiedInParts(FileEntry file) {
-    return file.getLength() > maxSingleCopyBytes;
+    return file.getLength() > maxSingleCopyBytes
+        || (file.getLength() > 0 && copyDefect.affects(WorkRecorder.getObjectEtag(file)));
   }
 
   private static Instant getDeadline(ClaimAttempt attempt) {
     return Instant.ofEpochSecond(attempt.claim().getDeadlineEpochSecond());
   }
 
-  /** Returns the ETag of the new object. */
+  /**
+   * Returns the ETag of the new object. Succeeds only if the copy is known to have the source's
+   * attributes, so an acknowledged claim needs no further check.
+   */
   CompletableFuture<String> writeObject(ClaimAttempt attempt) {
-    FileEntry file = attempt.source();
-    Instant deadline = getDeadline(attempt);
-    var source = new CopySource(file.getObjectKey(), WorkRecorder.getObjectEtag(file));
-    return readMetadata(file)
+    return attributes
+        .readExpected(attempt.source(), getDeadline(attempt))
         .thenCompose(
-            original -> {
-              Map<String, String> stamped = new TreeMap<>(original.userMetadata());
-              stamped.put(STAMP_NAME, Long.toHexString(attempt.claim().getId()));
-              var metadata = new ObjectMetadata(original.contentType(), stamped);
-              if (file.getObjectKey().isEmpty()) {
-                return createObject(
-                    attempt.key(),
-                    putCondition,
-                    mode ->
-                        getWritableStore()
-                            .putObject(
-                                attempt.key(), ByteBuffer.allocate(0), metadata, deadline, mode));
+            expected ->
+                sendWrite(attempt, addStamp(expected, attempt.claim()))
+                    .thenCompose(
+                        etag ->
+                            !CopyAttributes.isCheckRequired(attempt.source(), expected)
+                                ? completedFuture(etag)
+                                : findLostAttributes(attempt, expected)
+                                    .handle(
+                                        (lost, failure) -> {
+                                          if (failure != null || !lost.isEmpty()) {
+                                            // The store may lag, so the resolver decides.
+                                            throw new ObjectStoreException(
+                                                Kind.OUTCOME_UNKNOWN,
+                                                "The attributes of '"
+                                                    + attempt.key()
+                                                    + "' are not verified",
+                                                failure);
+                                          }
+                                          return etag;
+                                        })));
+  }
+
+  private static ObjectMetadata addStamp(ObjectMetadata metadata, Claim claim) {
+    Map<String, String> stamped = new TreeMap<>(metadata.userMetadata());
+    stamped.put(STAMP_NAME, Long.toHexString(claim.getId()));
+    return new ObjectMetadata(metadata.contentType(), stamped, metadata.headers())
+        .withHeaders(Map.of(ObjectMetadata.METADATA_PREFIX + STAMP_NAME, ""));
+  }
+
+  /** Returns the names of the source's attributes that the copy of a settled claim lacks. */
+  CompletableFuture<Set<String>> findLostAttributes(ClaimAttempt attempt) {
+    return attributes
+        .readExpected(attempt.source(), getDeadline(attempt))
+        .thenCompose(
+            expected ->
+                CopyAttributes.isCheckRequired(attempt.source(), expected)
+                    ? findLostAttributes(attempt, expected)
+                    : completedFuture(Set.of()));
+  }
+
+  private CompletableFuture<Set<String>> findLostAttributes(
+      ClaimAttempt attempt, ObjectMetadata expected) {
+    return findHead(attempt.key())
+        .thenCompose(
+            head -> {
+              if (head.isEmpty() || !hasStamp(head.get(), attempt.claim())) {
+                throw new ObjectStoreException(
+                    Kind.UNAVAILABLE,
+                    "The store does not show the copy at '" + attempt.key() + "'");
               }
-              if (!isCopiedInParts(file)) {
-                return createObject(
-                    attempt.key(),
-                    copyCondition,
-                    mode ->
-                        getWritableStore()
-                            .copyObject(source, attempt.key(), metadata, deadline, mode));
-              }
-              return getWritableStore()
-                  .createUpload(attempt.key(), metadata, deadline)
-                  .thenCompose(upload -> copyParts(upload, source, file.getLength(), deadline));
+              return attributes.findLost(attempt.source(), expected, head.get());
             });
+  }
+
+  private CompletableFuture<String> sendWrite(ClaimAttempt attempt, ObjectMetadata metadata) {
+    String key = attempt.key();
+    Instant deadline = getDeadline(attempt);
+    if (attempt.source().getObjectKey().isEmpty()) {
+      return createObject(
+          key,
+          putCondition,
+          mode ->
+              getWritableStore().putObject(key, ByteBuffer.allocate(0), metadata, deadline, mode));
+    }
+    if (!attempt.claim().getFenced()) {
+      return getWritableStore()
+          .createUpload(key, metadata, deadline)
+          .thenCompose(upload -> copyParts(attempt, upload));
+    }
+    return createObject(
+        key,
+        copyCondition,
+        mode ->
+            sendCopy(
+                attempt,
+                source -> getWritableStore().copyObject(source, key, metadata, deadline, mode)));
+  }
+
+  /** Names the source's version by its ETag or, if the store cannot compare that, by its date. */
+  private <T> CompletableFuture<T> sendCopy(
+      ClaimAttempt attempt, Function<CopySource, CompletableFuture<T>> request) {
+    String key = attempt.source().getObjectKey();
+    String etag = WorkRecorder.getObjectEtag(attempt.source());
+    CompletableFuture<T> byEtag = request.apply(new CopySource(key, etag));
+
+    return ObjectStoreException.recover(
+        byEtag,
+        Kind.PRECONDITION_FAILED,
+        failure ->
+            findHead(key)
+                .thenCompose(
+                    head -> {
+                      if (!hasEtag(head, etag)
+                          || !copyDefect.recordContradiction(attempt.claim(), etag)) {
+                        return byEtag;
+                      }
+                      if (attempt.claim().getFenced()) {
+                        throw new ObjectStoreException(
+                            Kind.UNAVAILABLE, "The next attempt copies '" + key + "' in parts");
+                      }
+                      return request.apply(
+                          new CopySource(key, null, head.orElseThrow().summary().lastModified()));
+                    }));
+  }
+
+  private static boolean hasEtag(Optional<ObjectHead> head, String etag) {
+    return head.isPresent() && head.get().summary().etag().equals(etag);
   }
 
   /** A 412 may be due to the source of a copy or to an object at {@code key}, even our own. */
@@ -149,69 +238,56 @@ final class ObjectWriter {
   /** Deletes the object of a delete claim, or fails with {@link OccupiedKeyException}. */
   CompletableFuture<Void> deleteObject(ClaimAttempt attempt) {
     String etag = attempt.claim().getEtag();
-    if (etag.isEmpty()) {
-      // The claim took over from an unacknowledged write, whose object may not be shown yet.
-      return deleteStamped(
-          attempt,
-          () -> getWritableStore().deleteObject(attempt.key(), getDeadline(attempt), null));
+    if (!etag.isEmpty()) {
+      return deleteVersion(attempt, etag, /* followsStamp= */ true);
     }
+    // The claim took over from an unacknowledged write, whose object may not be shown yet.
+    return findHead(attempt.key())
+        .thenCompose(
+            head ->
+                head.isEmpty() ? sendDelete(attempt, null) : deleteStamped(attempt, head.get()));
+  }
+
+  private CompletableFuture<Void> deleteVersion(
+      ClaimAttempt attempt, String etag, boolean followsStamp) {
     return ObjectStoreException.recover(
-        deleteVersion(attempt, etag),
+        deleteCondition.sendRequest(
+            () -> sendDelete(attempt, etag), () -> sendDelete(attempt, null)),
         Kind.PRECONDITION_FAILED,
-        failure -> deleteStamped(attempt, () -> completedFuture(null)));
+        failure ->
+            findHead(attempt.key())
+                .thenCompose(
+                    head -> {
+                      if (head.isEmpty()) {
+                        return completedFuture(null);
+                      }
+                      if (!hasEtag(head, etag) && followsStamp) {
+                        return deleteStamped(attempt, head.get());
+                      }
+                      if (hasEtag(head, etag)
+                          && deleteDefect.recordContradiction(attempt.claim(), etag)) {
+                        return sendDelete(attempt, null);
+                      }
+                      throw new OccupiedKeyException(attempt.key());
+                    }));
   }
 
   /** Each attempt of a write may have given its object another ETag, but the same stamp. */
-  private CompletableFuture<Void> deleteStamped(
-      ClaimAttempt attempt, Supplier<CompletableFuture<Void>> ifAbsent) {
-    return findHead(attempt.key())
-        .thenCompose(
-            head -> {
-              if (head.isEmpty()) {
-                return ifAbsent.get();
-              }
-              boolean emptyMarker = attempt.key().endsWith("/") && head.get().summary().size() == 0;
-              if (!emptyMarker && !hasStamp(head.get(), attempt.claim())) {
-                throw new OccupiedKeyException(attempt.key());
-              }
-              return ObjectStoreException.recover(
-                  deleteVersion(attempt, head.get().summary().etag()),
-                  Kind.PRECONDITION_FAILED,
-                  failure -> {
-                    throw new OccupiedKeyException(attempt.key());
-                  });
-            });
-  }
-
-  private CompletableFuture<Void> deleteVersion(ClaimAttempt attempt, String etag) {
-    return deleteCondition.sendRequest(
-        () -> getWritableStore().deleteObject(attempt.key(), getDeadline(attempt), etag),
-        () -> getWritableStore().deleteObject(attempt.key(), getDeadline(attempt), null));
-  }
-
-  /** An entry that was adopted from a listing lacks the metadata of its object. */
-  private CompletableFuture<ObjectMetadata> readMetadata(FileEntry file) {
-    boolean writtenByClient =
-        !StagingKeys.isNaturalKey(file.getObjectKey()) && file.getObjectEtag().isEmpty();
-    if (writtenByClient || !file.getContentType().isEmpty()) {
-      return completedFuture(new ObjectMetadata(file.getContentType(), file.getUserMetadataMap()));
+  private CompletableFuture<Void> deleteStamped(ClaimAttempt attempt, ObjectHead head) {
+    boolean emptyMarker = attempt.key().endsWith("/") && head.summary().size() == 0;
+    if (!emptyMarker && !hasStamp(head, attempt.claim())) {
+      throw new OccupiedKeyException(attempt.key());
     }
-    return store
-        .headObject(file.getObjectKey())
-        .thenApply(
-            head -> {
-              String expectedEtag = WorkRecorder.getObjectEtag(file);
-              if (!head.summary().etag().equals(expectedEtag)) {
-                throw new ObjectStoreException(
-                    Kind.PRECONDITION_FAILED,
-                    "The source has ETag " + head.summary().etag() + ", not " + expectedEtag);
-              }
-              return head.metadata();
-            });
+    return deleteVersion(attempt, head.summary().etag(), /* followsStamp= */ false);
   }
 
-  private CompletableFuture<String> copyParts(
-      MultipartUpload upload, CopySource source, long length, Instant deadline) {
+  private CompletableFuture<Void> sendDelete(ClaimAttempt attempt, @Nullable String expectedEtag) {
+    return getWritableStore().deleteObject(attempt.key(), getDeadline(attempt), expectedEtag);
+  }
+
+  private CompletableFuture<String> copyParts(ClaimAttempt attempt, MultipartUpload upload) {
+    long length = attempt.source().getLength();
+    Instant deadline = getDeadline(attempt);
     long partBytes =
         Math.max(
             maxSingleCopyBytes,
@@ -224,7 +300,12 @@ final class ObjectWriter {
               long offset = part * partBytes;
               long byteCount = Math.min(partBytes, length - offset);
               return limiter.run(
-                  () -> store.copyPart(upload, part + 1, source, offset, byteCount, deadline));
+                  () ->
+                      sendCopy(
+                          attempt,
+                          source ->
+                              store.copyPart(
+                                  upload, part + 1, source, offset, byteCount, deadline)));
             })
         .thenCompose(
             parts ->
