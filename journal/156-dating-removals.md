@@ -48,6 +48,17 @@ So the hold first turns the directory's tombstones into retained ones (entry 157
 - A marker with content or user metadata is copied on a rename. Two swapped directories block each other's markers, so a blocked one moves through a staging key, as a file does.
   The first version reported "key in use" as a problem while the other marker was merely waiting for its delete.
 
+## What the extended simulation then found
+
+Its first 500 seeds with direct writers (entry 200) showed four faults in the first version of this design:
+
+| fault | fix |
+| --- | --- |
+| With a short copy delay, the copy read the lagging old version of an overwritten source, which still matched `If-Match`. | A copy from a natural key waits a lag bound after the rename's date, whatever the setting. |
+| The deadline was chosen after the wait for permits, so a DELETE could follow its LIST by any time. One came 39 s later at 4 s of lag. | A claim needs an observation from within the request window. |
+| A directory kept only its last rename's date, so a second rename took in a direct write that followed the first. | It keeps eight, and a file takes the first after its object's date. |
+| A gateway delete under a tombstone answered 204, and the direct write that the tombstone hid was listed later. | It always retains a tombstone. After `mv a b`, one for `a/f` would have hidden `b/f`, so it does not apply in a renamed directory. |
+
 ## What remains
 
 On a store without conditions, a direct write in the lag bound before the reconciler's DELETE or copy of the same key is lost. No request can show it.

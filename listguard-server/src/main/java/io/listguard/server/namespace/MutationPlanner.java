@@ -232,17 +232,21 @@ final class MutationPlanner {
     Entry.Builder renamed = entry.toBuilder();
     if (entry.hasDirectory()) {
       DirectoryEntry.Builder directory = renamed.getDirectoryBuilder();
-      directory.setRenameToken(scheduler.getRandom().nextLong()).setRenameEpochSecond(second);
+      directory
+          .setRenameToken(scheduler.getRandom().nextLong())
+          .clearRenameEpochSeconds()
+          .addAllRenameEpochSeconds(
+              source.parent().resolveChild(source.name(), entry).appendRenameSecond(second));
       if (DirectoryIds.isBacked(directory.getDirectoryId())) {
         directory.setCutoffEpochSecond(
             source.parent().getCutoffAfterRemoval(entry.getDirectory(), second));
       }
     } else {
-      boolean atNaturalKey = source.hasKey(entry.getFile().getObjectKey());
-      renamed
-          .getFileBuilder()
-          .setRenameEpochSecond(
-              atNaturalKey ? second : source.parent().getRenameSecond(entry.getFile()));
+      long earlier =
+          source.hasKey(entry.getFile().getObjectKey())
+              ? 0
+              : source.parent().getRenameSecond(entry);
+      renamed.getFileBuilder().setRenameEpochSecond(earlier == 0 ? second : earlier);
     }
     return renamed.build();
   }

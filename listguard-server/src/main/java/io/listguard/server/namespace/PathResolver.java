@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.DirectoryIds;
@@ -51,8 +52,7 @@ public final class PathResolver {
     private final List<Long> pathIds = new ArrayList<>();
     private Entry entry = IndexedDirectory.ROOT.entry();
     private long pathToken;
-    private long cutoffSecond = StoreRecords.NO_CUTOFF;
-    private long renameSecond;
+    private final List<DirectoryEntry> pathEntries = new ArrayList<>();
 
     Walk(NamespacePath path, long timestamp) {
       this.path = path;
@@ -109,13 +109,12 @@ public final class PathResolver {
       entry = slot.getEntry();
       pathIds.add(entry.getDirectory().getDirectoryId());
       pathToken += entry.getDirectory().getRenameToken();
-      cutoffSecond = IndexedDirectory.inheritCutoff(cutoffSecond, entry.getDirectory());
-      renameSecond = Math.max(renameSecond, entry.getDirectory().getRenameEpochSecond());
+      pathEntries.add(entry.getDirectory());
     }
 
     private IndexedDirectory getDirectory() {
       return new IndexedDirectory(
-          path.getAncestor(pathIds.size()), entry, pathIds, pathToken, cutoffSecond, renameSecond);
+          path.getAncestor(pathIds.size()), entry, pathIds, pathToken, pathEntries);
     }
   }
 

@@ -54,7 +54,7 @@ public final class StoreView {
 
   /** Returns the view of the backing prefix of {@code directory}. */
   public StoreView forDirectory(IndexedDirectory directory) {
-    return withCutoff(directory.cutoffSecond());
+    return withCutoff(directory.getCutoffSecond());
   }
 
   /** Returns the children of {@code prefix} that one page of its delimited listing shows. */
@@ -204,6 +204,12 @@ public final class StoreView {
     return new RequestException(
         ErrorCode.STORE_UNAVAILABLE,
         "The object store failed: " + Futures.unwrap(failure).getMessage());
+  }
+
+  /** Returns the store's date of the object of a file that is at a natural key. */
+  public static long getObjectSecond(Entry file) {
+    long copySecond = file.getFile().getCopyEpochSecond();
+    return copySecond == 0 ? Math.floorDiv(file.getModificationTimeMillis(), 1000) : copySecond;
   }
 
   public static Entry toDirectory(String key) {

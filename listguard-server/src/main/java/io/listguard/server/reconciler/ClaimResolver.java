@@ -153,6 +153,7 @@ final class ClaimResolver {
   }
 
   private CompletableFuture<Void> resolveSiblings(String prefix, List<SettledClaim> claims) {
+    long observedNanos = context.scheduler().nanoTime();
     return context
         .probe()
         .observeKeys(prefix, Lists.transform(claims, SettledClaim::key))
@@ -169,7 +170,7 @@ final class ClaimResolver {
                             finding -> finding.settled().claim().getWrite().getDirectoryId())
                         .asMap()
                         .values(),
-                    this::resolveFindings));
+                    group -> resolveFindings(group, observedNanos)));
   }
 
   private CompletableFuture<Finding> identifyOccupant(
@@ -221,7 +222,8 @@ final class ClaimResolver {
   }
 
   /** {@code findings} are either all deletes, or all writes for one directory. */
-  private CompletableFuture<Void> resolveFindings(Collection<Finding> findings) {
+  private CompletableFuture<Void> resolveFindings(
+      Collection<Finding> findings, long observedNanos) {
     Claim first = findings.iterator().next().settled().claim();
     CompletableFuture<Optional<DirectoryView>> directory =
         first.hasWrite()
@@ -237,7 +239,7 @@ final class ClaimResolver {
           return resolution
               .readSources(findings)
               .thenCompose(unused -> resolution.checkCopies(findings))
-              .thenCompose(unused -> resolution.run(findings));
+              .thenCompose(unused -> resolution.run(findings, observedNanos));
         },
         context.scheduler());
   }
@@ -316,7 +318,7 @@ final class ClaimResolver {
           .thenAccept(found -> incompleteCopies = found);
     }
 
-    CompletableFuture<Void> run(Collection<Finding> findings) {
+    CompletableFuture<Void> run(Collection<Finding> findings, long observedNanos) {
       for (Finding finding : findings) {
         if (finding.settled().claim().hasWrite()) {
           resolveWrite(finding);
@@ -339,7 +341,7 @@ final class ClaimResolver {
           });
       return reportLagViolations()
           .thenCompose(unused -> changes.commit())
-          .thenCompose(unused -> sender.startAttempts(attempts, transaction -> {}))
+          .thenCompose(unused -> sender.startAttempts(attempts, observedNanos, transaction -> {}))
           .thenRun(() -> {});
     }
 
@@ -562,8 +564,7 @@ final class ClaimResolver {
             slot,
             new WorkRecorder.ReleasedFile(
                 entry.getFile(),
-                WorkRecorder.getKnownVersions(
-                        entry, view.directory().getRenameSecond(entry.getFile()))
+                WorkRecorder.getKnownVersions(entry, view.directory().getRenameSecond(entry))
                     .build()));
       }
       if (marker || StagingKeys.isStagingKey(key)) {

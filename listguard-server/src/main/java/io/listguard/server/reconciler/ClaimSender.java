@@ -66,9 +66,11 @@ final class ClaimSender {
    * requests continue.
    *
    * @param groups each is committed as a whole, and has only writes or only deletes of sibling keys
+   * @param observedNanos when the store was asked about the keys. After a request window nothing is
+   *     claimed, because a direct writer may have written them since.
    */
   CompletableFuture<List<ClaimAttempt>> startAttempts(
-      List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
+      List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
     int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, context.config().maxStoreRequests());
     List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
     Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
@@ -79,7 +81,7 @@ final class ClaimSender {
                         similar,
                         List::size,
                         key.writing() ? writeBatchSize : ObjectStore.MAX_KEYS_PER_REQUEST)));
-    return Futures.mapAll(batches, batch -> startBatch(batch, precondition))
+    return Futures.mapAll(batches, batch -> startBatch(batch, observedNanos, precondition))
         .thenApply(
             results ->
                 results.stream()
@@ -104,7 +106,7 @@ final class ClaimSender {
 
   /** The deadline is chosen after the wait for permits, so that no request expires in a queue. */
   private CompletableFuture<List<ClaimedBatch>> startBatch(
-      List<List<ClaimAttempt>> groups, Consumer<Transaction> precondition) {
+      List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
 
     List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
     int permitCount = splitIntoSequences(attempts).size();
@@ -124,9 +126,13 @@ final class ClaimSender {
                       Futures.call(context.clock()::readTime)
                           .thenCompose(
                               now ->
-                                  claims.commitTogether(
-                                      groups,
-                                      (part, transaction) -> writeClaims(transaction, part, now))),
+                                  context.scheduler().nanoTime() - observedNanos
+                                          > requestWindow.toNanos()
+                                      ? CompletableFuture.completedFuture(List.<ClaimedBatch>of())
+                                      : claims.commitTogether(
+                                          groups,
+                                          (part, transaction) ->
+                                              writeClaims(transaction, part, now))),
                       claimed);
                   return claimed.thenComposeAsync(
                       batches -> Futures.runAll(batches, sendRequests), context.scheduler());

@@ -125,7 +125,7 @@ record DirectChanges(ReconcilerContext context) {
 
   /** Returns whether {@code object} is older than the one that the entry refers to. */
   static boolean predatesEntry(ObjectSummary object, Slot slot) {
-    return object.lastModified().getEpochSecond() < WorkRecorder.getObjectSecond(slot.getEntry());
+    return object.lastModified().getEpochSecond() < StoreView.getObjectSecond(slot.getEntry());
   }
 
   /**
@@ -168,7 +168,7 @@ record DirectChanges(ReconcilerContext context) {
 
   /** Returns whether {@code object} was written at the old key of a file after its rename. */
   private static boolean followsRename(DirectoryView view, Slot slot, ObjectSummary object) {
-    long renameSecond = view.directory().getRenameSecond(slot.getEntry().getFile());
+    long renameSecond = view.directory().getRenameSecond(slot.getEntry());
     return renameSecond != 0 && object.lastModified().getEpochSecond() > renameSecond;
   }
 
@@ -188,11 +188,13 @@ record DirectChanges(ReconcilerContext context) {
     boolean renamed = !file.getObjectKey().equals(view.prefix() + name);
     if (object != null && !(renamed && followsRename(view, current, object))) {
       Entry.Builder entry = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
-      entry.getFileBuilder().setRenameEpochSecond(renamed ? file.getRenameEpochSecond() : 0);
+      entry
+          .getFileBuilder()
+          .setRenameEpochSecond(renamed ? view.directory().getRenameSecond(current.getEntry()) : 0);
       transaction.putEntry(slot, entry.build());
     } else {
       if (view.merged()) {
-        long second = WorkRecorder.getObjectSecond(current.getEntry());
+        long second = StoreView.getObjectSecond(current.getEntry());
         transaction.putTombstone(slot, new StoreTime(second, second).toRemoval(Removal.Kind.FILE));
       } else {
         // A tombstone would hide the object from later imports if the store showed it again.

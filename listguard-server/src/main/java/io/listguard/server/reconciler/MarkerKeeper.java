@@ -169,6 +169,7 @@ final class MarkerKeeper {
     String markerKey =
         getMarkerKeys(view.prefix())
             .get(sourceKey.endsWith(DirectoryMarkers.LEGACY_SUFFIX) ? 1 : 0);
+    long observedNanos = context.scheduler().nanoTime();
     return isAvailable(markerKey)
         .thenCompose(
             available ->
@@ -180,13 +181,14 @@ final class MarkerKeeper {
                           if (available
                               && existing.isEmpty()
                               && StoreProbe.isWithinKeyLimit(markerKey)) {
-                            return startMarkerCopy(view, task, source, markerKey);
+                            return startMarkerCopy(view, task, source, observedNanos, markerKey);
                           }
                           if (StagingKeys.isNaturalKey(sourceKey)) {
                             return startMarkerCopy(
                                 view,
                                 task,
                                 source,
+                                observedNanos,
                                 new StagingKeys(context.config().incarnation())
                                     .createUnleasedKey(context.scheduler().getRandom()));
                           }
@@ -204,13 +206,15 @@ final class MarkerKeeper {
   }
 
   private CompletableFuture<Void> startMarkerCopy(
-      DirectoryView view, PendingSlot task, StoredRow source, String key) {
+      DirectoryView view, PendingSlot task, StoredRow source, long observedNanos, String key) {
     ClaimAttempt write =
         ClaimAttempt.createWrite(context, view, Schema.MARKER_NAME, key, task.row()::delete);
     Claim.Builder claim = write.claim().toBuilder();
     claim.getWriteBuilder().setSourceMarkerKey(getObjectKey(source));
     var attempt = new ClaimAttempt(key, claim.build(), toSource(source), write.change());
-    return sender.startAttempts(List.of(List.of(attempt)), view::requireUnmoved).thenRun(() -> {});
+    return sender
+        .startAttempts(List.of(List.of(attempt)), observedNanos, view::requireUnmoved)
+        .thenRun(() -> {});
   }
 
   private CompletableFuture<Void> applyDecision(
@@ -259,6 +263,7 @@ final class MarkerKeeper {
       task.reportProblem(context, changes, Problems.describeLongKey(key));
       return completedFuture(true);
     }
+    long observedNanos = context.scheduler().nanoTime();
     return isAvailable(key)
         .thenCompose(
             available ->
@@ -278,7 +283,10 @@ final class MarkerKeeper {
                                   ClaimAttempt.createWrite(
                                       context, view, Schema.MARKER_NAME, key, task.row()::delete);
                               return sender
-                                  .startAttempts(List.of(List.of(attempt)), view::requireUnmoved)
+                                  .startAttempts(
+                                      List.of(List.of(attempt)),
+                                      observedNanos,
+                                      view::requireUnmoved)
                                   .thenApply(started -> !started.isEmpty());
                             }));
   }

@@ -1,12 +1,14 @@
 package io.listguard.server.reconciler;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -174,6 +176,15 @@ public record ReconcilerConfig(
         .plus(getRequestWindow())
         .plus(getSettleTime())
         .plus(getScanInterval().multipliedBy(2));
+  }
+
+  long getLagSeconds() {
+    return LongMath.divide(lagBound.toMillis(), 1000, RoundingMode.CEILING);
+  }
+
+  /** Returns the usual time from a rename until the store shows every write that it covers. */
+  Duration getRenameSettleTime() {
+    return Duration.ofSeconds(getLagSeconds() + 2).plus(clockMargin.multipliedBy(2));
   }
 
   /** Returns the latest date of an object that a request with the deadline {@code second} wrote. */

@@ -105,8 +105,17 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       this.changes = changes;
       // In partition order, so that a batch of claims involves few partitions.
       files.stream()
+          .filter(this::hasSettledSource)
           .sorted(Comparator.comparingInt(file -> file.row().address().partition()))
           .forEach(file -> candidates.put(view.prefix() + file.name(), file));
+    }
+
+    /** Within the lag bound of a direct overwrite, a copy could still read the replaced version. */
+    private boolean hasSettledSource(PendingSlot file) {
+      return !occupiesNaturalKey(file)
+          || context.clock().estimateTime().earliestSecond()
+              > view.directory().getRenameSecond(view.getSlot(file.name()).getEntry())
+                  + context.config().getLagSeconds();
     }
 
     /** Returns the attempts that were started. */
@@ -127,7 +136,14 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       return deferEarlySuccessFile()
           .thenCompose(unused -> context.rows().findOwned(candidates.keySet()))
           .thenAccept(owned -> owned.keySet().forEach(this::defer))
-          .thenCompose(unused -> context.probe().observeKeys(view.prefix(), candidates.keySet()))
+          .thenCompose(unused -> claimAbsentKeys());
+    }
+
+    private CompletableFuture<List<ClaimAttempt>> claimAbsentKeys() {
+      long observedNanos = context.scheduler().nanoTime();
+      return context
+          .probe()
+          .observeKeys(view.prefix(), candidates.keySet())
           .thenCompose(
               observation -> {
                 observation
@@ -136,7 +152,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
                     .forEach(key -> reject(key, Problems.describeForeignObject(key)));
                 candidates.forEach(this::addAttempt);
                 return sender.startAttempts(
-                    Lists.transform(attempts, List::of), view::requireUnmoved);
+                    Lists.transform(attempts, List::of), observedNanos, view::requireUnmoved);
               });
     }
 

@@ -28,7 +28,13 @@ record RetainedTombstones(Index index, RowFinder rows) {
 
   /** Hides the versions of each object up to its date. Fails with a {@link ConflictException}. */
   CompletableFuture<Void> retainObjects(Map<String, Long> secondsByKey) {
-    return retainAll(secondsByKey, rows.schema()::locateRetainedObject);
+    return retainAll(secondsByKey, rows.schema()::locateRetainedObject, /* onlyAtPath= */ false);
+  }
+
+  /** As {@link #retainObjects}, but not in a directory that has been renamed away from the key. */
+  CompletableFuture<Void> retainAtPath(String key, long epochSecond) {
+    return retainAll(
+        Map.of(key, epochSecond), rows.schema()::locateRetainedObject, /* onlyAtPath= */ true);
   }
 
   /**
@@ -36,11 +42,11 @@ record RetainedTombstones(Index index, RowFinder rows) {
    * hides all objects under it up to its date. Fails with a {@link ConflictException}.
    */
   CompletableFuture<Void> retainPrefixes(Map<String, Long> secondsByPrefix) {
-    return retainAll(secondsByPrefix, rows.schema()::locateRetainedPrefix);
+    return retainAll(secondsByPrefix, rows.schema()::locateRetainedPrefix, /* onlyAtPath= */ false);
   }
 
   private CompletableFuture<Void> retainAll(
-      Map<String, Long> seconds, Function<String, RowAddress> locator) {
+      Map<String, Long> seconds, Function<String, RowAddress> locator, boolean onlyAtPath) {
     return rows.findSparseRows(seconds.keySet(), locator)
         .thenCompose(
             existing -> {
@@ -54,12 +60,16 @@ record RetainedTombstones(Index index, RowFinder rows) {
                           address.partition(),
                           transaction -> {
                             address.requireAbsent(transaction);
-                            address.put(transaction, createTombstone(second).build());
+                            address.put(
+                                transaction,
+                                createTombstone(second).setOnlyAtPath(onlyAtPath).build());
                           });
                     } else {
                       changes.replaceRow(
                           row,
-                          createTombstone(Math.max(second, parse(row).getEpochSecond())).build());
+                          createTombstone(Math.max(second, parse(row).getEpochSecond()))
+                              .setOnlyAtPath(onlyAtPath)
+                              .build());
                     }
                   });
               return changes.commitAndCheck();

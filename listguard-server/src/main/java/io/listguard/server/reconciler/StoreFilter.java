@@ -96,7 +96,7 @@ final class StoreFilter {
                       .filter(
                           object ->
                               precedesCutoff(object, cutoffSecond)
-                                  && !isHidden(object, tombstones, since))
+                                  && !isHidden(object, tombstones, cutoffSecond, since))
                       .toList();
               Set<String> emptyPrefixes = ConcurrentHashMap.newKeySet();
               return Futures.runAll(
@@ -147,7 +147,8 @@ final class StoreFilter {
         || object.lastModified().getEpochSecond() <= cutoffSecond;
   }
 
-  private boolean isHidden(ObjectSummary object, Tombstones tombstones, long since) {
+  private boolean isHidden(
+      ObjectSummary object, Tombstones tombstones, long cutoffSecond, long since) {
     if (tombstones.objects().isEmpty() && tombstones.prefixes().isEmpty()) {
       return false;
     }
@@ -157,6 +158,11 @@ final class StoreFilter {
                 tombstones.findAbove(object.key()))
             .filter(
                 tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
+            .filter(
+                tombstone ->
+                    !tombstone.getOnlyAtPath()
+                        || cutoffSecond == StoreRecords.NO_CUTOFF
+                        || tombstone.getEpochSecond() < cutoffSecond)
             .findFirst();
     hider.ifPresent(
         tombstone -> {

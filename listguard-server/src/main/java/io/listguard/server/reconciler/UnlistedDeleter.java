@@ -2,11 +2,14 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,22 +31,36 @@ record UnlistedDeleter(NamespaceService namespace, RetainedTombstones retained, 
             timestamp -> namespace.getOverlay().adoptUnlisted(path, request.getMarker(), timestamp))
         .thenCompose(
             location -> {
-              if (!(location instanceof Location.Unindexed unindexed)) {
-                return completedFuture(!(location instanceof Location.Absent));
+              if (location instanceof Location.Directory || location instanceof Location.File) {
+                return completedFuture(true);
               }
-              // HEAD lags too, after a cached 404 or a direct delete. An object that it did not
-              // identify is never deleted.
-              long cutoffSecond = unindexed.boundary().parent().cutoffSecond();
               return request.getMarker()
                   ? completedFuture(false)
-                  : retained
-                      .retainObjects(
-                          Map.of(
-                              unindexed.key(),
-                              cutoffSecond == StoreRecords.NO_CUTOFF
-                                  ? second
-                                  : Math.min(second, cutoffSecond)))
-                      .thenApply(unused -> false);
+                  : hideEarlierVersions(path, location, second).thenApply(unused -> false);
             });
+  }
+
+  /**
+   * HEAD lags too, after a cached 404 or a direct delete, and a tombstone may be hiding a direct
+   * write for now. An object that nothing has identified is never deleted.
+   */
+  private CompletableFuture<Void> hideEarlierVersions(
+      NamespacePath path, Location location, long second) {
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    if (location instanceof Location.Unindexed unindexed) {
+      long cutoffSecond = unindexed.boundary().parent().getCutoffSecond();
+      writes.add(
+          retained.retainObjects(
+              Map.of(
+                  unindexed.key(),
+                  cutoffSecond == StoreRecords.NO_CUTOFF
+                      ? second
+                      : Math.min(second, cutoffSecond))));
+    }
+    if (!(location instanceof Location.Unindexed unindexed
+        && unindexed.key().equals(path.toKey()))) {
+      writes.add(retained.retainAtPath(path.toKey(), second));
+    }
+    return Futures.runAll(writes, write -> write);
   }
 }

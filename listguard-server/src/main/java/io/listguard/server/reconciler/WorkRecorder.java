@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
@@ -7,6 +8,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.Position;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.reconciler.proto.ReleasedObject;
@@ -62,7 +64,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Position position = removed.position();
     if (entry.hasFile()) {
       ReleasedVersions.Builder versions =
-          getKnownVersions(entry, position.parent().getRenameSecond(entry.getFile()));
+          getKnownVersions(entry, position.parent().getRenameSecond(entry));
       if (position.hasKey(entry.getFile().getObjectKey())) {
         versions.setAnyBeforeEpochSecond(removal.getEarliestEpochSecond());
       }
@@ -84,6 +86,9 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   private void recordMove(Transaction transaction, NamespaceChange.Moved moved) {
     Entry entry = moved.entry();
     Duration copyDelay = getCopyDelay(moved.destination());
+    if (mayHaveNaturalKeys(moved.source(), entry)) {
+      copyDelay = Comparators.max(copyDelay, config.getRenameSettleTime());
+    }
     addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(moved.source(), entry));
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
@@ -114,11 +119,13 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
 
   /** Returns when a first attempt to prune is likely to succeed. Safety does not depend on it. */
   private Duration getPruneDelay(Position position, Entry removed) {
-    boolean hasNaturalKeys =
-        removed.hasDirectory()
-            ? !isInTemporaryDirectory(position)
-            : StagingKeys.isNaturalKey(removed.getFile().getObjectKey());
-    return hasNaturalKeys ? config.getDeleteTime() : config.lagBound();
+    return mayHaveNaturalKeys(position, removed) ? config.getDeleteTime() : config.lagBound();
+  }
+
+  private static boolean mayHaveNaturalKeys(Position position, Entry entry) {
+    return entry.hasDirectory()
+        ? !isInTemporaryDirectory(position)
+        : StagingKeys.isNaturalKey(entry.getFile().getObjectKey());
   }
 
   SlotTask.Builder createSlotTask(Duration delay) {
@@ -194,13 +201,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
    */
   static ReleasedVersions.Builder getKnownVersions(Entry entry, long renameSecond) {
     return ReleasedVersions.newBuilder()
-        .setEpochSecond(Math.max(getObjectSecond(entry), renameSecond));
-  }
-
-  /** Returns the store's date of the object of a file that is at a natural key. */
-  static long getObjectSecond(Entry entry) {
-    long copySecond = entry.getFile().getCopyEpochSecond();
-    return copySecond == 0 ? Math.floorDiv(entry.getModificationTimeMillis(), 1000) : copySecond;
+        .setEpochSecond(Math.max(StoreView.getObjectSecond(entry), renameSecond));
   }
 
   /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */

@@ -287,6 +287,50 @@ class DirectWriterTest {
   }
 
   @Test
+  void deleteOfAMissingKeyCoversADirectWriteUnderATombstoneButNoRenamedFile() {
+    addObjects("a/kept");
+    fixture.renamePath("/a", "/b");
+    assertThat(deleteUnlisted("/a/kept")).isFalse();
+    fixture.world.runFor(CONCURRENCY_WINDOW);
+    List.of("a/deleted", "a/late").forEach(key -> bucket.putObject(key, "late"));
+    assertThat(deleteUnlisted("/a/deleted")).isFalse();
+
+    assertListsFor(LAG.multipliedBy(15), key -> key.matches(".*(kept|deleted)"), "b/kept");
+    assertThat(fixture.listKeys()).contains("a/late");
+  }
+
+  @Test
+  void copyWaitsUntilItCannotReadAReplacedSource() {
+    var eager =
+        new ReconcilerFixture(
+            1,
+            200,
+            Map.of("reconciler.copy-delay-percent", "0"),
+            store -> store.putObject("f", "old"));
+    eager.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    eager.world.runFor(LAG.multipliedBy(2));
+    eager.bucket.putObject("f", "newer");
+    eager.renamePath("/f", "/g");
+
+    eager.assertConvergesTo(Map.of("g", "newer"));
+  }
+
+  @Test
+  void secondRenameDoesNotCoverAWriteThatFollowedTheFirst() {
+    addObjects("a/f");
+    fixture.createDirectory("/b");
+    fixture.renamePath("/a", "/b/_temporary");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    bucket.putObject("a/f", "later");
+    fixture.renamePath("/b", "/c");
+    fixture.renamePath("/c/_temporary", "/d");
+    fixture.world.runFor(LAG.multipliedBy(20));
+
+    assertThat(bucket.getContents()).containsEntry("a/f", "later").doesNotContainKey("d/f");
+    assertThat(fixture.getBacklog("/d").getProblemCount()).isOne();
+  }
+
+  @Test
   void refusedMutationLeavesAnObjectToItsProducer() {
     addObjects("f");
     assertThatThrownBy(() -> fixture.createDirectory("/f")).hasMessageContaining("exists");

@@ -314,7 +314,7 @@ class RestoreTest extends RandomWorkloadTestBase {
         });
     fixture.renamePath("/job", "/output");
     fixture.startEmptyCluster(2);
-    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(3));
     assertThat(writes).isNotEmpty();
 
     var response = connection.sendRequest(BackupRequest.newBuilder().setBeginRestore("backup"));
