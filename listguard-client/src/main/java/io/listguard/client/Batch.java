@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * under a source or a deleted path. A batch is not thread-safe.
  */
 public final class Batch {
-  record Deletion(String path, DeleteMode mode) {}
+  record Deletion(String path, DeleteMode mode, @Nullable String expectedEtag) {}
 
   record Move(String source, String destination, boolean overwrite) {}
 
@@ -19,7 +19,13 @@ public final class Batch {
   private final List<Move> moves = new ArrayList<>();
 
   public Batch delete(String path, DeleteMode mode) {
-    deletions.add(new Deletion(path, mode));
+    deletions.add(new Deletion(path, mode, null));
+    return this;
+  }
+
+  /** Adds the delete of a file, which fails with {@code PRECONDITION_FAILED} for another ETag. */
+  public Batch deleteIfMatch(String path, String expectedEtag) {
+    deletions.add(new Deletion(path, DeleteMode.FILE, expectedEtag));
     return this;
   }
 

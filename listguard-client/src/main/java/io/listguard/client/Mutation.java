@@ -88,6 +88,9 @@ final class Mutation {
               case EMPTY_DIRECTORY -> Delete.Kind.DIRECTORY;
               case FILE_OR_EMPTY_DIRECTORY, RECURSIVE -> Delete.Kind.ANY;
             });
+    if (deletion.expectedEtag() != null) {
+      delete.setExpectedEtag(deletion.expectedEtag());
+    }
     addRemovedTarget(delete.getTargetBuilder(), deletion.path());
   }
 

@@ -177,6 +177,10 @@ final class MutationPlanner {
   private void delete(Position position, Delete request) {
     Entry entry = getExisting(position);
     checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
+    if (request.hasExpectedEtag()
+        && !(entry.hasFile() && entry.getFile().getEtag().equals(request.getExpectedEtag()))) {
+      throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
+    }
     remove(position, entry, request.getRecursive(), /* replaced= */ false);
   }
 
