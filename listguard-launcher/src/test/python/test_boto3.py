@@ -57,8 +57,8 @@ class GatewayTest(unittest.TestCase):
         put_object(key)
         with self.assertRaises(ClientError):
             s3.delete_object(Bucket=BUCKET, Key=key, IfMatch='"other"')
-        with self.assertRaises(ClientError):
-            s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key, "ETag": "other"}]})
+        reply = s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key, "ETag": "other"}]})
+        self.assertEqual([error["Code"] for error in reply["Errors"]], ["PreconditionFailed"])
         self.assertEqual(read_object(key), b"content")
 
     def test_delete_objects_removes_only_emptied_prefixes(self):

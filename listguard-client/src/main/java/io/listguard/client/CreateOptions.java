@@ -1,7 +1,13 @@
 package io.listguard.client;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.s3.AttributeFormat;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +35,49 @@ public record CreateOptions(
     return new CreateOptions(true, etag, false, ObjectMetadata.EMPTY);
   }
 
+  /** Returns whether the store would archive the object, which could then not be read or copied. */
+  public boolean isArchived() {
+    String storageClass = metadata.headers().getOrDefault(ObjectMetadata.STORAGE_CLASS, "");
+    return storageClass.equals("GLACIER") || storageClass.equals("DEEP_ARCHIVE");
+  }
+
+  void checkMetadata() {
+    if (metadata.headers().isEmpty()) {
+      return;
+    }
+    Set<String> unknown =
+        Sets.difference(metadata.headers().keySet(), AttributeFormat.toHeaders(metadata).keySet());
+    if (!unknown.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          unknown + " are not the lower-case names of object attributes");
+    }
+    if (isArchived()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "An archive storage class is not supported; use a lifecycle rule of the store");
+    }
+  }
+
   public CreateOptions withParents() {
     return new CreateOptions(overwrite, expectedEtag, true, metadata);
   }
 
   public CreateOptions withContentType(String contentType) {
-    return withMetadata(new ObjectMetadata(contentType, metadata.userMetadata()));
+    return withMetadata(
+        new ObjectMetadata(contentType, metadata.userMetadata(), removeHeaders("content-type")));
   }
 
   /** Sets user metadata, whose names are in lower case and have no {@code x-amz-meta-} prefix. */
   public CreateOptions withUserMetadata(Map<String, String> userMetadata) {
-    return withMetadata(new ObjectMetadata(metadata.contentType(), userMetadata));
+    return withMetadata(
+        new ObjectMetadata(
+            metadata.contentType(), userMetadata, removeHeaders(ObjectMetadata.METADATA_PREFIX)));
+  }
+
+  /** A verbatim header would override the new value. */
+  private Map<String, String> removeHeaders(String prefix) {
+    return Maps.filterKeys(metadata.headers(), name -> !name.startsWith(prefix));
   }
 
   public CreateOptions withMetadata(ObjectMetadata newMetadata) {

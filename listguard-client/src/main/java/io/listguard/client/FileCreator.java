@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes bytes to a staging key, and then commits the entry that gives them a name. */
 record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<ObjectStore> store) {
-  /** An empty file has no object. Its ETag is the MD5 of no bytes. */
+  /** An empty file needs no object. Its ETag is the MD5 of no bytes. */
   private static final StagedObject EMPTY =
       new StagedObject("", 0, "d41d8cd98f00b204e9800998ecf8427e");
 
   CompletableFuture<StagedObject> stage(
       NamespacePath path, ByteBuffer content, ObjectMetadata metadata) {
-    if (!content.hasRemaining()) {
+    // The store must accept the headers, such as a KMS key, before the file is acknowledged.
+    if (!content.hasRemaining() && metadata.headers().isEmpty()) {
       return completedFuture(EMPTY);
     }
     var staged = new CompletableFuture<StagedObject>();
@@ -46,6 +47,7 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
       @Nullable ResolvedDirectory parent,
       StagedObject object,
       CreateOptions options) {
+    options.checkMetadata();
     FileEntry file =
         FileEntry.newBuilder()
             .setLength(object.length())
@@ -53,6 +55,9 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
             .setObjectKey(object.key())
             .setContentType(options.metadata().contentType())
             .putAllUserMetadata(options.metadata().userMetadata())
+            .putAllHeaders(options.metadata().headers())
+            .setHasAllAttributes(true)
+            .setCommitToken(object.commitToken())
             .build();
     Mutation mutation = Mutation.createFile(path, file, options);
     CompletableFuture<Response> applied =

@@ -1,12 +1,15 @@
 package io.listguard.client;
 
+import com.google.common.collect.Maps;
+import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import java.util.Map;
 
 /**
- * The attributes of a file or directory.
+ * What the index knows of a file or directory. It may lack the content type and user metadata of a
+ * file that was written directly to the store, which {@link OpenFile#readMetadata} returns.
  *
  * @param etag without quotes. It never changes, and is empty for a directory.
  * @param contentType empty if none was given
@@ -29,6 +32,13 @@ public record FileInfo(
         entry.getModificationTimeMillis(),
         file.getEtag(),
         file.getContentType(),
-        file.getUserMetadataMap());
+        removeStamp(file.getUserMetadataMap()));
+  }
+
+  /** The reconciler's stamp identifies one of its writes, and is no attribute of the file. */
+  static Map<String, String> removeStamp(Map<String, String> userMetadata) {
+    return userMetadata.containsKey(ClaimStamp.NAME)
+        ? Map.copyOf(Maps.filterKeys(userMetadata, name -> !name.equals(ClaimStamp.NAME)))
+        : userMetadata;
   }
 }

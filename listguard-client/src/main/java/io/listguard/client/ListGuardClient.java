@@ -8,6 +8,7 @@ import io.listguard.client.listing.ListingClient;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.client.transport.RetryPolicy;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.AdminRequest;
@@ -23,6 +24,7 @@ import io.listguard.protocol.wire.UnlistedDelete;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -165,6 +167,7 @@ public final class ListGuardClient implements AutoCloseable {
 
   private CompletableFuture<FileInfo> stageAndCommit(
       NamespacePath path, byte[] content, CreateOptions options) {
+    options.checkMetadata();
     return creator
         .stage(path, ByteBuffer.wrap(content), options.metadata())
         .thenCompose(object -> creator.commit(path, null, object, options));
@@ -218,19 +221,53 @@ public final class ListGuardClient implements AutoCloseable {
     return callWithNewPath(path, parsed -> creator.commit(parsed, null, object, options));
   }
 
+  /** Returns the file at {@code path} if it is the staged object with this nonzero token. */
+  public CompletableFuture<Optional<FileInfo>> findCommittedAsync(String path, long commitToken) {
+    return callWithPath(
+        path,
+        parsed ->
+            Calls.recover(
+                namespace
+                    .lookup(parsed)
+                    .thenApply(
+                        entry ->
+                            Optional.of(FileInfo.of(parsed, entry))
+                                .filter(unused -> entry.getFile().getCommitToken() == commitToken)),
+                ErrorCode.NOT_FOUND,
+                () -> completedFuture(Optional.empty())));
+  }
+
+  /** Returns every attribute of a file; see {@link OpenFile#readMetadata}. */
+  public ObjectMetadata readMetadata(String path) throws ListGuardException {
+    return Calls.awaitRead(readMetadataAsync(path));
+  }
+
+  public CompletableFuture<ObjectMetadata> readMetadataAsync(String path) {
+    return readCurrentVersion(path, OpenFile::readMetadata);
+  }
+
   /** Reads a whole file. */
   public byte[] get(String path) throws ListGuardException {
     return Calls.awaitRead(getAsync(path));
   }
 
   public CompletableFuture<byte[]> getAsync(String path) {
-    CompletableFuture<byte[]> content = openAsync(path).thenCompose(ListGuardClient::readAllBytes);
+    return readCurrentVersion(path, ListGuardClient::readAllBytes);
+  }
+
+  /** Opens a file and applies {@code reader}, again if the file is replaced meanwhile. */
+  public <T> CompletableFuture<T> readCurrentVersion(
+      String path, Function<OpenFile, CompletableFuture<T>> reader) {
+    CompletableFuture<T> result = openAsync(path).thenCompose(reader);
     return Calls.start(
         () ->
             Futures.recover(
-                content,
+                result,
                 NotAppliedException.class,
-                e -> e.getCode() == ErrorCode.PRECONDITION_FAILED ? getAsync(path) : content));
+                e ->
+                    e.getCode() == ErrorCode.PRECONDITION_FAILED
+                        ? readCurrentVersion(path, reader)
+                        : result));
   }
 
   private static CompletableFuture<byte[]> readAllBytes(OpenFile file) {

@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
@@ -14,6 +17,7 @@ import io.listguard.protocol.wire.FileEntry;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -54,6 +58,41 @@ public final class OpenFile {
 
   public FileInfo getInfo() {
     return info;
+  }
+
+  /**
+   * Returns every attribute, with the tags. The index has those of a file that a client wrote.
+   * Those of any other file are read from its object, as its bytes are.
+   */
+  public CompletableFuture<ObjectMetadata> readMetadata() {
+    return Calls.start(() -> readHead(/* includeTags= */ true).thenApply(ObjectHead::metadata));
+  }
+
+  /** Like {@link #readMetadata}, but saves a store request: the tags may only be counted. */
+  public CompletableFuture<ObjectHead> readHead() {
+    return readHead(/* includeTags= */ false);
+  }
+
+  private CompletableFuture<ObjectHead> readHead(boolean includeTags) {
+    FileEntry file = location;
+    var summary =
+        new ObjectSummary(
+            path.toKey(),
+            info.length(),
+            info.etag(),
+            Instant.ofEpochSecond(info.modificationTimeMillis() / 1000));
+    if (file.getHasAllAttributes() || file.getObjectKey().isEmpty()) {
+      return completedFuture(
+          new ObjectHead(
+              summary,
+              new ObjectMetadata(info.contentType(), info.userMetadata(), file.getHeadersMap())));
+    }
+    return Calls.start(
+        () ->
+            accessObject(
+                (key, etag) ->
+                    new AttributeReader(context.store().get(), key, etag)
+                        .readHead(summary, includeTags)));
   }
 
   /**

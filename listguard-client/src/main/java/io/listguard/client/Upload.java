@@ -36,6 +36,7 @@ public final class Upload {
       ResolvedDirectory parent,
       CreateOptions options,
       int partSize) {
+    options.checkMetadata();
     this.creator = creator;
     this.path = path;
     this.parent = parent;

@@ -37,7 +37,9 @@ public final class Gateway {
             builder.build(),
             new RetryingObjectStore(store, scheduler, Duration.ofSeconds(30)),
             scheduler,
-            new BufferBudget(settings.get(GatewaySettings.BUFFER_LIMIT)));
+            new BufferBudget(settings.get(GatewaySettings.BUFFER_LIMIT)),
+            config.region(),
+            settings.get(GatewaySettings.BUCKET_OWNER));
     HostAndPort address = settings.get(GatewaySettings.ADDRESS);
     var account = new S3Server.Account(config.bucket(), config.accessKey(), config.secretKey());
     var server =

@@ -1,11 +1,11 @@
 package io.listguard.gateway;
 
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.OpenFile;
-import io.listguard.client.StagedObject;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -19,34 +19,39 @@ import io.listguard.objectstore.UploadedPart;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.BucketProperties;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Exception;
 import io.listguard.s3api.S3Operation;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The namespace as an S3 bucket. A key is a path without its leading slash, and a key that ends in
- * a slash is a directory. A multipart upload is the store's own upload to a staging key, which the
- * upload id names, so any gateway can continue it.
+ * a slash is a directory.
  */
 final class GatewayBucket implements S3Backend {
-  private static final Duration MAX_UPLOAD_TIME = Duration.ofHours(24);
   private static final String EMPTY_CONTENT_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
 
   private record FileReader(ObjectHead head, @Nullable OpenFile file) implements ObjectReader {
     @Override
     public ObjectHead getHead() {
       return head;
+    }
+
+    @Override
+    public CompletableFuture<ObjectMetadata> readMetadata() {
+      return file == null
+          ? CompletableFuture.completedFuture(head.metadata())
+          : file.readMetadata().thenApply(MetadataEncoding::toResponse);
     }
 
     @Override
@@ -58,14 +63,23 @@ final class GatewayBucket implements S3Backend {
   }
 
   private final ListGuardClient client;
-  private final ObjectStore store;
+  private final StagedUploads uploads;
+  private final BucketProperties properties;
   private final Scheduler scheduler;
   private final BufferBudget budget;
 
   GatewayBucket(
-      ListGuardClient client, ObjectStore store, Scheduler scheduler, BufferBudget budget) {
+      ListGuardClient client,
+      ObjectStore store,
+      Scheduler scheduler,
+      BufferBudget budget,
+      String region,
+      String owner) {
     this.client = client;
-    this.store = store;
+    this.uploads = new StagedUploads(client, store, scheduler);
+    this.properties =
+        new BucketProperties(
+            region, owner, /* hasSnapshotListings= */ true, /* hasLongKeys= */ true);
     this.scheduler = scheduler;
     this.budget = budget;
   }
@@ -91,6 +105,11 @@ final class GatewayBucket implements S3Backend {
   }
 
   @Override
+  public BucketProperties getProperties() {
+    return properties;
+  }
+
+  @Override
   public Instant getTime() {
     return Instant.ofEpochMilli(scheduler.currentTimeMillis());
   }
@@ -109,57 +128,83 @@ final class GatewayBucket implements S3Backend {
       throw missing.get();
     }
     CompletableFuture<ObjectReader> reader =
-        headOnly || key.endsWith("/")
+        key.endsWith("/")
             ? client
                 .lookupAsync("/" + key)
                 .thenApply(
                     info -> {
-                      if (info.isDirectory() != key.endsWith("/")) {
+                      if (!info.isDirectory()) {
                         throw missing.get();
                       }
-                      return new FileReader(toHead(key, info), null);
+                      return new FileReader(toDirectoryHead(key, info), null);
                     })
-            : client
-                .openAsync("/" + key)
-                .thenApply(file -> new FileReader(toHead(key, file.getInfo()), file));
+            : client.readCurrentVersion(
+                "/" + key,
+                file -> file.readHead().thenApply(head -> new FileReader(encodeHead(head), file)));
     return GatewayErrors.ignore(reader, ErrorCode.IS_A_DIRECTORY)
         .thenApply(found -> found.orElseThrow(missing));
   }
 
-  private static ObjectHead toHead(String key, FileInfo info) {
+  private static ObjectHead toDirectoryHead(String key, FileInfo info) {
+    Instant modified = Instant.ofEpochSecond(info.modificationTimeMillis() / 1000);
     return new ObjectHead(
-        new ObjectSummary(
-            key,
-            info.length(),
-            info.isDirectory() ? EMPTY_CONTENT_ETAG : info.etag(),
-            Instant.ofEpochSecond(info.modificationTimeMillis() / 1000)),
-        new ObjectMetadata(info.contentType(), info.userMetadata()));
+        new ObjectSummary(key, 0, EMPTY_CONTENT_ETAG, modified), ObjectMetadata.EMPTY);
+  }
+
+  private static ObjectHead encodeHead(ObjectHead head) {
+    return new ObjectHead(
+        head.summary(),
+        MetadataEncoding.toResponse(head.metadata()),
+        head.tagCount(),
+        head.missingMetadataCount(),
+        Map.of());
   }
 
   @Override
   public CompletableFuture<ObjectWriter> openWriter(
       String key, ObjectMetadata metadata, WriteCondition condition) {
     String path = toPath(key).toString();
+    checkStorageClass(metadata);
     if (!key.endsWith("/")) {
       return CompletableFuture.completedFuture(
-          new FileWriter(client, budget, path, toOptions(condition, metadata)));
+          new FileWriter(
+              client, budget, path, toOptions(condition, MetadataEncoding.fromRequest(metadata))));
     }
     return CompletableFuture.completedFuture(
         new BufferedWriter(
             budget,
             content -> {
               if (content.length > 0) {
-                throw new S3Exception(
-                    S3Exception.Code.INVALID_ARGUMENT,
-                    "The key '" + key + "' names a directory, which has no content");
+                throw createContentError(key);
               }
-              return client.createDirectoriesAsync(path).thenApply(unused -> EMPTY_CONTENT_ETAG);
+              return createDirectory(toPath(key), condition)
+                  .thenApply(unused -> EMPTY_CONTENT_ETAG);
             }));
   }
 
-  private static CreateOptions toOptions(WriteCondition condition, ObjectMetadata metadata) {
+  private CompletableFuture<Void> createDirectory(NamespacePath path, WriteCondition condition) {
+    if (condition.expectedEtag() != null) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED, "A directory does not support If-Match");
+    }
+    return condition.expectAbsent()
+        ? client
+            .createDirectoriesAsync(path.getParent().toString())
+            .thenCompose(unused -> client.createDirectoryAsync(path.toString()))
+        : client.createDirectoriesAsync(path.toString());
+  }
+
+  static CreateOptions toOptions(WriteCondition condition, ObjectMetadata metadata) {
     return new CreateOptions(
         !condition.expectAbsent(), condition.expectedEtag(), /* createParents= */ true, metadata);
+  }
+
+  private static void checkStorageClass(ObjectMetadata metadata) {
+    if (CreateOptions.OVERWRITE.withMetadata(metadata).isArchived()) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_STORAGE_CLASS,
+          "An archived object could not be moved to its key; use a lifecycle rule of the store");
+    }
   }
 
   @Override
@@ -175,95 +220,105 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
       List<DeleteTarget> targets) {
-    if (targets.stream().anyMatch(target -> target.expectedEtag() != null)) {
-      throw new S3Exception(S3Exception.Code.NOT_IMPLEMENTED, "A delete supports no condition");
-    }
     var deletion = new ObjectDeletion(client, scheduler, /* keptDepth= */ 0);
     List<CompletableFuture<Void>> results = new ArrayList<>();
+    List<CompletableFuture<Void>> conditional = new ArrayList<>();
     for (DeleteTarget target : targets) {
       String key = target.key();
+      String expectedEtag = target.expectedEtag();
+      if (expectedEtag != null) {
+        results.add(
+            GatewayErrors.translate(() -> deleteIfMatch(key, expectedEtag))
+                .thenAccept(path -> deletion.addParent(path, /* missing= */ false)));
+        conditional.add(results.get(results.size() - 1));
+        continue;
+      }
       DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;
       results.add(
           isPath(key)
               ? deletion.addTarget(toPath(key), mode)
               : CompletableFuture.completedFuture(null));
     }
-    return deletion.deleteAll().thenApply(unused -> results);
+    // The conditional deletes add their parents first.
+    return CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))
+        .exceptionally(reportedPerKey -> null)
+        .thenCompose(unused -> deletion.deleteAll())
+        .thenApply(unused -> results);
+  }
+
+  private CompletableFuture<NamespacePath> deleteIfMatch(String key, String expectedEtag) {
+    if (key.endsWith("/")) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED, "A directory does not support If-Match");
+    }
+    Supplier<S3Exception> missing =
+        () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key);
+    if (!isPath(key)) {
+      throw missing.get();
+    }
+    Batch delete =
+        expectedEtag.equals("*")
+            ? new Batch().delete("/" + key, DeleteMode.FILE)
+            : new Batch().deleteIfMatch("/" + key, expectedEtag);
+    return GatewayErrors.ignore(
+            client.applyAsync(delete).thenApply(unused -> toPath(key)),
+            ErrorCode.IS_A_DIRECTORY,
+            ErrorCode.NOT_A_DIRECTORY)
+        .thenApply(path -> path.orElseThrow(missing));
   }
 
   @Override
   public CompletableFuture<Void> renameObject(
       String sourceKey, String key, WriteCondition condition) {
-    if (condition.expectedEtag() != null) {
-      throw new S3Exception(
-          S3Exception.Code.NOT_IMPLEMENTED, "RenameObject does not support If-Match");
-    }
-    return new ObjectRename(
-            client, scheduler, toPath(sourceKey), toPath(key), !condition.expectAbsent())
-        .renameObject();
+    var rename =
+        new ObjectRename(
+            client, scheduler, toPath(sourceKey), toPath(key), !condition.expectAbsent());
+    return condition.expectedEtag() == null
+        ? rename.renameObject()
+        : rename.replaceIfMatch(condition.expectedEtag());
   }
 
   @Override
   public CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
     toPath(key).checkCreatable();
-    return client
-        .allocateStagingKeyAsync(scheduler.sleep(MAX_UPLOAD_TIME))
-        .thenCompose(stagingKey -> store.createUpload(stagingKey, metadata, null))
-        .thenApply(
-            staged ->
-                new MultipartUpload(
-                    key,
-                    Base64.getUrlEncoder()
-                        .withoutPadding()
-                        .encodeToString(
-                            String.join("\n", staged.key(), staged.uploadId(), key)
-                                .getBytes(StandardCharsets.UTF_8))));
+    checkStorageClass(metadata);
+    if (key.endsWith("/")) {
+      throw createContentError(key);
+    }
+    return uploads.createUpload(key, MetadataEncoding.fromRequest(metadata));
   }
 
-  private static MultipartUpload toStagedUpload(MultipartUpload upload) {
-    String[] fields =
-        new String(Base64.getUrlDecoder().decode(upload.uploadId()), StandardCharsets.UTF_8)
-            .split("\n", 3);
-    if (fields.length != 3
-        || !fields[2].equals(upload.key())
-        || !fields[0].startsWith(NamespacePath.RESERVED_NAME + "/")) {
-      throw new S3Exception(S3Exception.Code.NO_SUCH_UPLOAD, "No upload " + upload.uploadId());
-    }
-    return new MultipartUpload(fields[0], fields[1]);
+  private static S3Exception createContentError(String key) {
+    return new S3Exception(
+        S3Exception.Code.INVALID_ARGUMENT,
+        "The key '" + key + "' names a directory, which has no content");
   }
 
   @Override
   public CompletableFuture<ObjectWriter> openPartWriter(MultipartUpload upload, int partNumber) {
-    MultipartUpload staged = toStagedUpload(upload);
+    UploadId id = UploadId.parse(upload);
     return CompletableFuture.completedFuture(
-        new BufferedWriter(
-            budget,
-            content ->
-                store
-                    .uploadPart(staged, partNumber, ByteBuffer.wrap(content), null)
-                    .thenApply(UploadedPart::etag)));
+        new BufferedWriter(budget, content -> uploads.uploadPart(id, partNumber, content)));
   }
 
   @Override
   public CompletableFuture<String> completeUpload(
       MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition) {
-    MultipartUpload staged = toStagedUpload(upload);
-    String path = toPath(upload.key()).toString();
-    return store
-        .completeUpload(staged, parts, null)
-        .thenCompose(etag -> store.headObject(staged.key()))
-        .thenCompose(
-            head ->
-                client.commitStagedAsync(
-                    path,
-                    new StagedObject(staged.key(), head.summary().size(), head.summary().etag()),
-                    toOptions(condition, head.metadata())))
-        .thenApply(FileInfo::etag);
+    return uploads.completeUpload(upload, parts, condition, OptionalLong.empty());
+  }
+
+  @Override
+  public CompletableFuture<String> completeUpload(
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      WriteCondition condition,
+      long expectedLength) {
+    return uploads.completeUpload(upload, parts, condition, OptionalLong.of(expectedLength));
   }
 
   @Override
   public CompletableFuture<Void> abortUpload(MultipartUpload upload) {
-    return store.abortUpload(toStagedUpload(upload), null);
+    return uploads.abortUpload(upload);
   }
 
   @Override

@@ -22,8 +22,11 @@ final class GatewayErrors {
             Futures.call(call),
             ListGuardException.class,
             failure -> {
-              throw new S3Exception(
-                  getCode(failure.getCode()), String.valueOf(failure.getMessage()));
+              Code code =
+                  failure.getCause() instanceof ObjectStoreException cause
+                      ? getCode(cause.getKind())
+                      : getCode(failure.getCode());
+              throw new S3Exception(code, String.valueOf(failure.getMessage()));
             });
     return Futures.recover(
         result,
@@ -67,7 +70,8 @@ final class GatewayErrors {
   private static Code getCode(ObjectStoreException.Kind kind) {
     return switch (kind) {
       case NO_SUCH_UPLOAD -> Code.NO_SUCH_UPLOAD;
-      case REJECTED -> Code.INVALID_PART;
+      case REJECTED -> Code.INVALID_REQUEST;
+      case UNSUPPORTED -> Code.NOT_IMPLEMENTED;
       case THROTTLED -> Code.SLOW_DOWN;
       default -> Code.SERVICE_UNAVAILABLE;
     };

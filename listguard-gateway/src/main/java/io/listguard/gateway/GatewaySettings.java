@@ -28,9 +28,15 @@ public final class GatewaySettings {
           "384MiB",
           "The memory for uploads in progress. One part may take half of it.");
 
+  public static final Setting<String> BUCKET_OWNER =
+      Setting.ofString(
+          "gateway.bucket-owner",
+          "",
+          "The account id that owns the bucket. Without it, a request that names an expected owner is denied.");
+
   public static final List<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()
-          .add(ADDRESS, ENDPOINTS, TOKEN, BUFFER_LIMIT)
+          .add(ADDRESS, ENDPOINTS, TOKEN, BUFFER_LIMIT, BUCKET_OWNER)
           .addAll(S3Config.SETTINGS)
           .addAll(TlsSettings.ALL)
           .build();

@@ -1,90 +1,176 @@
 package io.listguard.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.s3api.S3Exception;
-import java.nio.charset.StandardCharsets;
+import io.listguard.s3api.CommonPrefixes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Answers ListObjects from snapshot listings. */
+/**
+ * Builds one page of ListObjects from the pages of a snapshot listing. An item is an object's key
+ * or a common prefix.
+ *
+ * <p>Invariant: every request to the index but a listing's first has a token, so all items are from
+ * one snapshot. That token is never beyond an entry whose item has not been returned. The S3 token
+ * is that token and the last item, because a page can end inside a page of the index.
+ */
 final class ObjectListings {
   private static final ListPage EMPTY = new ListPage(List.of(), List.of(), null);
 
-  private ObjectListings() {}
+  private final ListGuardClient client;
+  private final ListRequest request;
+  private final String directoryKey;
+  private final List<ObjectSummary> objects = new ArrayList<>();
+  private final List<String> commonPrefixes = new ArrayList<>();
+  private @Nullable String indexToken;
+  private String lastItem = "";
+  private int pageSize;
+  private boolean truncated;
+
+  private ObjectListings(ListGuardClient client, ListRequest request) {
+    this.client = client;
+    this.request = request;
+    directoryKey = request.prefix().substring(0, request.prefix().lastIndexOf('/') + 1);
+    pageSize = request.maxKeys();
+    if (request.continuationToken() != null) {
+      String[] fields = request.continuationToken().split("\\.", 2);
+      indexToken = fields[0];
+      if (fields.length > 1) {
+        lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);
+      }
+    }
+  }
 
   static CompletableFuture<ListPage> listPage(ListGuardClient client, ListRequest request) {
-    boolean recursive = request.delimiter().isEmpty();
-    if (!recursive && !request.delimiter().equals("/")) {
-      throw new S3Exception(S3Exception.Code.NOT_IMPLEMENTED, "The only supported delimiter is /");
-    }
-    String directoryKey = request.prefix().substring(0, request.prefix().lastIndexOf('/') + 1);
-    boolean startsInside = request.startAfter().startsWith(directoryKey);
+    var listing = new ObjectListings(client, request);
+    return listing.canMatch()
+        ? Futures.repeatWhile(listing::readIndexPage).thenApply(unused -> listing.buildPage())
+        : CompletableFuture.completedFuture(EMPTY);
+  }
+
+  private String getNamePrefix() {
+    return request.prefix().substring(directoryKey.length());
+  }
+
+  private boolean canMatch() {
+    byte[] startAfter = request.startAfter().getBytes(UTF_8);
     boolean startsBeyond =
-        !startsInside
-            && Arrays.compareUnsigned(
-                    request.startAfter().getBytes(StandardCharsets.UTF_8),
-                    directoryKey.getBytes(StandardCharsets.UTF_8))
-                > 0;
-    if (startsBeyond || !GatewayBucket.isPath(directoryKey)) {
-      return CompletableFuture.completedFuture(EMPTY);
+        indexToken == null
+            && !request.startAfter().startsWith(directoryKey)
+            && Arrays.compareUnsigned(startAfter, directoryKey.getBytes(UTF_8)) > 0;
+    return !startsBeyond
+        && GatewayBucket.isPath(directoryKey)
+        && getNamePrefix().indexOf('\0') < 0
+        && Utf8.encodedLength(getNamePrefix()) <= NamespacePath.MAX_KEY_BYTES;
+  }
+
+  /** Returns whether the page needs a further page of the index. */
+  private CompletableFuture<Boolean> readIndexPage() {
+    boolean byDirectory = request.delimiter().equals("/");
+    // A common prefix that contains the start is listed only if it has a later key. The first entry
+    // of a recursive listing shows that, and its token continues the listing of one level.
+    boolean probe =
+        byDirectory
+            && indexToken == null
+            && CommonPrefixes.find(request, request.startAfter()) != null;
+    boolean recursive = probe || !byDirectory;
+    boolean grouping = recursive && !request.delimiter().isEmpty();
+    String startAfter = indexToken == null ? request.startAfter() : lastItem;
+    if (grouping && lastItem.equals(CommonPrefixes.find(request, lastItem))) {
+      startAfter = CommonPrefixes.skipKeys(lastItem);
     }
     var options =
         new ListOptions(
             recursive,
             /* includeEtags= */ true,
-            request.prefix().substring(directoryKey.length()),
-            startsInside ? request.startAfter().substring(directoryKey.length()) : "",
-            request.maxKeys(),
-            request.continuationToken());
-    return fillPage(client, directoryKey, options, new ArrayList<>(), new ArrayList<>());
-  }
-
-  /** Reads on while a recursive page holds only directories, which are not objects. */
-  private static CompletableFuture<ListPage> fillPage(
-      ListGuardClient client,
-      String directoryKey,
-      ListOptions options,
-      List<ObjectSummary> objects,
-      List<String> commonPrefixes) {
+            getNamePrefix(),
+            startAfter.startsWith(directoryKey) ? startAfter.substring(directoryKey.length()) : "",
+            probe ? 1 : pageSize,
+            indexToken);
+    pageSize = Math.min(ObjectStore.MAX_KEYS_PER_REQUEST, 2 * pageSize);
+    truncated = false;
     return GatewayErrors.ignore(
             client.listPageAsync("/" + directoryKey, options),
             ErrorCode.NOT_FOUND,
             ErrorCode.NOT_A_DIRECTORY)
-        .thenCompose(
-            found -> {
-              if (found.isEmpty() || found.get().isFile()) {
-                return CompletableFuture.completedFuture(EMPTY);
-              }
-              for (ListingEntry entry : found.get()) {
-                if (!entry.isDirectory()) {
-                  objects.add(
-                      new ObjectSummary(
-                          directoryKey + entry.name(),
-                          entry.length(),
-                          entry.etag(),
-                          Instant.ofEpochSecond(entry.modificationTimeMillis() / 1000)));
-                } else if (!options.recursive()) {
-                  commonPrefixes.add(directoryKey + entry.toKey());
-                }
-              }
-              String token = found.get().getContinuationToken();
-              return token != null && objects.isEmpty() && commonPrefixes.isEmpty()
-                  ? fillPage(
-                      client,
-                      directoryKey,
-                      options.withContinuationToken(token),
-                      objects,
-                      commonPrefixes)
-                  : CompletableFuture.completedFuture(new ListPage(objects, commonPrefixes, token));
-            });
+        .thenApply(
+            page -> page.isPresent() && !page.get().isFile() && addPage(page.get(), grouping));
+  }
+
+  private boolean addPage(Listing page, boolean grouping) {
+    for (ListingEntry entry : page) {
+      if (!addEntry(entry)) {
+        truncated = true;
+        return false;
+      }
+    }
+    indexToken = page.getContinuationToken();
+    truncated = indexToken != null;
+    // The remaining entries may all belong to the last common prefix.
+    return truncated && (grouping || getItemCount() < getMinItemCount());
+  }
+
+  /**
+   * Directories take up entries of a recursive page. A caller that is already paging at the largest
+   * size gets the short page, because the index then resumes its traversal instead of seeking.
+   */
+  private int getMinItemCount() {
+    boolean bulk =
+        request.continuationToken() != null
+            && request.maxKeys() == ObjectStore.MAX_KEYS_PER_REQUEST;
+    return bulk ? 1 : request.maxKeys();
+  }
+
+  private int getItemCount() {
+    return objects.size() + commonPrefixes.size();
+  }
+
+  /** Returns false if the entry is a new item and the page is full. */
+  private boolean addEntry(ListingEntry entry) {
+    String key = directoryKey + entry.toKey();
+    String commonPrefix = CommonPrefixes.find(request, key);
+    if ((entry.isDirectory() && !request.delimiter().equals("/"))
+        || lastItem.equals(commonPrefix)) {
+      return true;
+    }
+    if (getItemCount() == request.maxKeys()) {
+      return false;
+    }
+    if (commonPrefix == null) {
+      Instant modified = Instant.ofEpochSecond(entry.modificationTimeMillis() / 1000);
+      objects.add(new ObjectSummary(key, entry.length(), entry.etag(), modified));
+    } else {
+      commonPrefixes.add(commonPrefix);
+    }
+    lastItem = commonPrefix == null ? key : commonPrefix;
+    return true;
+  }
+
+  private ListPage buildPage() {
+    if (!truncated) {
+      return new ListPage(objects, commonPrefixes, null);
+    }
+    byte[] position = lastItem.substring(directoryKey.length()).getBytes(UTF_8);
+    return new ListPage(
+        objects,
+        commonPrefixes,
+        indexToken + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(position));
   }
 }

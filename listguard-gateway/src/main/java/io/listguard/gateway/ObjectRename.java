@@ -1,5 +1,6 @@
 package io.listguard.gateway;
 
+import io.listguard.client.Batch;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
@@ -48,6 +49,17 @@ final class ObjectRename {
                     .thenCompose(
                         unused -> removeParents(source, sourceMissing, /* keptDepth= */ 0)))
         .thenCompose(unused -> result);
+  }
+
+  /** Replaces the destination, in one batch, if it is a file with {@code expectedEtag}. */
+  CompletableFuture<Void> replaceIfMatch(String expectedEtag) {
+    Batch batch =
+        new Batch()
+            .deleteIfMatch(destination.toString(), expectedEtag)
+            .rename(source.toString(), destination.toString(), overwrite);
+    return client
+        .applyAsync(batch)
+        .thenCompose(unused -> removeParents(source, /* missing= */ false, /* keptDepth= */ 0));
   }
 
   /** Returns whether another request has removed the source or the destination's empty parent. */

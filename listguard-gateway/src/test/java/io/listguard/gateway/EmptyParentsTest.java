@@ -30,7 +30,9 @@ class EmptyParentsTest {
               .build(),
           /* store= */ null,
           scheduler,
-          new BufferBudget(0));
+          new BufferBudget(0),
+          "us-east-1",
+          "");
 
   @BeforeEach
   void createFile() {

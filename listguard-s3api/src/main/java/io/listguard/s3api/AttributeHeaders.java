@@ -1,24 +1,29 @@
 package io.listguard.s3api;
 
+import static io.listguard.objectstore.ObjectMetadata.ENCRYPTION;
+import static io.listguard.objectstore.ObjectMetadata.ENCRYPTION_CONTEXT;
+import static io.listguard.objectstore.ObjectMetadata.METADATA_PREFIX;
+import static io.listguard.objectstore.ObjectMetadata.STORAGE_CLASS;
+import static io.listguard.objectstore.ObjectMetadata.TAGGING;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
+import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An object's attributes in the headers of requests and responses. */
 final class AttributeHeaders {
-  static final String METADATA_PREFIX = "x-amz-meta-";
-  static final String TAGGING = "x-amz-tagging";
-  static final String STORAGE_CLASS = "x-amz-storage-class";
-  static final String ENCRYPTION = "x-amz-server-side-encryption";
   private static final String KMS_KEY_ID = ENCRYPTION + "-aws-kms-key-id";
-  private static final String ENCRYPTION_CONTEXT = ENCRYPTION + "-context";
+
+  private static final String REDIRECT = "x-amz-website-redirect-location";
   private static final String CONTENT_ENCODING = "content-encoding";
   private static final int MAX_METADATA_BYTES = 4096;
 
@@ -26,6 +31,10 @@ final class AttributeHeaders {
   static final Set<String> CONTENT_HEADERS =
       Set.of(
           "cache-control", "content-disposition", CONTENT_ENCODING, "content-language", "expires");
+
+  /** The response headers that a {@code response-} parameter replaces. */
+  static final Set<String> OVERRIDABLE =
+      ImmutableSet.<String>builder().addAll(CONTENT_HEADERS).add("content-type").build();
 
   static final Set<String> ENCRYPTION_HEADERS =
       Set.of(ENCRYPTION, KMS_KEY_ID, ENCRYPTION_CONTEXT, ENCRYPTION + "-bucket-key-enabled");
@@ -35,7 +44,7 @@ final class AttributeHeaders {
       ImmutableSet.<String>builder()
           .addAll(CONTENT_HEADERS)
           .addAll(ENCRYPTION_HEADERS)
-          .add(TAGGING, STORAGE_CLASS, "x-amz-website-redirect-location")
+          .add(TAGGING, STORAGE_CLASS, REDIRECT)
           .build();
 
   private AttributeHeaders() {}
@@ -102,22 +111,43 @@ final class AttributeHeaders {
     return new ObjectMetadata(content.contentType(), content.userMetadata(), headers);
   }
 
+  static boolean changesAttributes(HttpHeaders copyRequest) {
+    return isReplaced(copyRequest, "metadata")
+        || isReplaced(copyRequest, "tagging")
+        || Stream.of(STORAGE_CLASS, ENCRYPTION, REDIRECT).anyMatch(copyRequest::contains);
+  }
+
   /** Returns whether the {@code metadata} or {@code tagging} directive is {@code REPLACE}. */
   static boolean isReplaced(HttpHeaders request, String directive) {
     return request.contains("x-amz-" + directive + "-directive", "REPLACE", true);
   }
 
   /** Sets the headers of a GetObject or HeadObject response. */
-  static void formatResponse(ObjectMetadata metadata, HttpHeaders response) {
+  static void formatResponse(ObjectHead head, HttpHeaders response) {
+    ObjectMetadata metadata = head.metadata();
     response.set(
         "content-type",
         metadata.contentType().isEmpty() ? "binary/octet-stream" : metadata.contentType());
     metadata.userMetadata().forEach((name, value) -> response.set(METADATA_PREFIX + name, value));
     metadata.headers().forEach(response::set);
     response.remove(ENCRYPTION_CONTEXT).remove(TAGGING);
-    int tagCount = ObjectTags.parse(metadata.headers().getOrDefault(TAGGING, "")).size();
+    if (head.missingMetadataCount() > 0) {
+      response.set("x-amz-missing-meta", head.missingMetadataCount());
+    }
+    int tagCount =
+        Math.max(
+            head.tagCount(), ObjectTags.parse(metadata.headers().getOrDefault(TAGGING, "")).size());
     if (tagCount > 0) {
       response.set("x-amz-tagging-count", tagCount);
+    }
+  }
+
+  static void applyOverrides(RequestHead request, HttpHeaders response) {
+    for (String name : OVERRIDABLE) {
+      String value = request.parameters().get("response-" + name);
+      if (value != null) {
+        response.set(name, RequestHead.encodeAsBytes(value));
+      }
     }
   }
 

@@ -2,11 +2,9 @@ package io.listguard.s3api;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
-import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
-import com.google.common.primitives.Ints;
 import io.listguard.objectstore.s3.SignatureV4;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
@@ -20,29 +18,23 @@ final class BodyDecoder {
   private static final int MAX_LINE_LENGTH = 512;
   private static final int MAX_TRAILER_COUNT = 8;
   private static final String EMPTY_HASH = Hashing.sha256().hashBytes(new byte[0]).toString();
+  private static final String CONTENT_MD5 = "content-md5";
   private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature";
-
-  @SuppressWarnings("deprecation") // S3 prescribes MD5 and SHA-1.
-  private static final Map<String, HashFunction> CHECKSUMS =
-      Map.of(
-          "content-md5", Hashing.md5(),
-          "x-amz-checksum-crc32", Hashing.crc32(),
-          "x-amz-checksum-crc32c", Hashing.crc32c(),
-          "x-amz-checksum-sha1", Hashing.sha1(),
-          "x-amz-checksum-sha256", Hashing.sha256());
 
   private final HttpHeaders headers;
   private final Authenticator.Seed seed;
   private final String payloadHash;
   private final boolean chunked;
   private final boolean signed;
-  private final Map<String, Hasher> checksums = new HashMap<>();
+  private final Map<String, Checksum.Digest> checksums = new HashMap<>();
+  private final Map<String, String> verifiedChecksums = new TreeMap<>();
   private final Map<String, String> trailers = new TreeMap<>();
   private final StringBuilder line = new StringBuilder();
   private Hasher signedBytes = Hashing.sha256().newHasher();
   private String previousSignature;
   private String chunkSignature = "";
   private long chunkRemaining;
+  private long decodedLength;
   private boolean inTrailer;
 
   BodyDecoder(HttpHeaders headers, Authenticator.Seed seed) {
@@ -53,12 +45,15 @@ final class BodyDecoder {
     chunked = payloadHash.startsWith("STREAMING-");
     signed = !payloadHash.contains(SignatureV4.UNSIGNED_PAYLOAD);
     chunkRemaining = chunked ? 0 : Long.MAX_VALUE;
-    CHECKSUMS.forEach(
-        (name, function) -> {
-          if (headers.contains(name) || headers.contains("x-amz-trailer", name, true)) {
-            checksums.put(name, function.newHasher());
-          }
-        });
+    if (headers.contains(CONTENT_MD5)) {
+      checksums.put(CONTENT_MD5, Checksum.MD5.createDigest());
+    }
+    for (Checksum checksum : Checksum.values()) {
+      String name = checksum.getHeaderName();
+      if (headers.contains(name) || headers.contains("x-amz-trailer", name, true)) {
+        checksums.put(name, checksum.createDigest());
+      }
+    }
   }
 
   /** Appends the payload in {@code input} to {@code output}. It is unverified until the end. */
@@ -70,13 +65,14 @@ final class BodyDecoder {
       }
       int length = (int) Math.min(chunkRemaining, input.length - position);
       output.write(input, position, length);
-      for (Hasher checksum : checksums.values()) {
-        checksum.putBytes(input, position, length);
+      for (Checksum.Digest checksum : checksums.values()) {
+        checksum.update(input, position, length);
       }
       if (signed) {
         signedBytes.putBytes(input, position, length);
       }
       position += length;
+      decodedLength += length;
       chunkRemaining -= length;
       if (chunkRemaining == 0) {
         verifyChunk();
@@ -134,6 +130,15 @@ final class BodyDecoder {
       throw new S3Exception(
           S3Exception.Code.INCOMPLETE_BODY, "The aws-chunked body has no final chunk");
     }
+    String declaredLength = headers.get("x-amz-decoded-content-length");
+    if (declaredLength != null && Long.parseLong(declaredLength) != decodedLength) {
+      throw new S3Exception(
+          S3Exception.Code.INCOMPLETE_BODY,
+          "The body has "
+              + decodedLength
+              + " bytes, but x-amz-decoded-content-length is "
+              + declaredLength);
+    }
     String trailerSignature = Strings.nullToEmpty(trailers.remove(TRAILER_SIGNATURE));
     if (signed && !trailers.isEmpty()) {
       trailers.forEach(
@@ -144,16 +149,22 @@ final class BodyDecoder {
       throw new S3Exception(
           S3Exception.Code.BAD_DIGEST, "The body does not match x-amz-content-sha256");
     }
+    if (!checksums.keySet().containsAll(trailers.keySet())) {
+      throw new IllegalArgumentException("x-amz-trailer does not name all of " + trailers.keySet());
+    }
     checksums.forEach(
-        (name, hasher) -> {
-          var hash = hasher.hash();
-          byte[] bigEndian =
-              hash.bits() == Integer.SIZE ? Ints.toByteArray(hash.asInt()) : hash.asBytes();
-          if (!BaseEncoding.base64()
-              .encode(bigEndian)
-              .equals(trailers.getOrDefault(name, headers.get(name)))) {
+        (name, digest) -> {
+          String actual = BaseEncoding.base64().encode(digest.finish());
+          if (!actual.equals(trailers.getOrDefault(name, headers.get(name)))) {
             throw new S3Exception(S3Exception.Code.BAD_DIGEST, "The body does not match " + name);
           }
+          verifiedChecksums.put(name, actual);
         });
+    verifiedChecksums.remove(CONTENT_MD5);
+  }
+
+  /** Returns the values of the x-amz-checksum- headers and trailers, after {@link #finish}. */
+  Map<String, String> getVerifiedChecksums() {
+    return verifiedChecksums;
   }
 }

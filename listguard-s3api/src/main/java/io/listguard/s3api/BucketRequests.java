@@ -1,23 +1,16 @@
 package io.listguard.s3api;
 
-import com.google.common.base.Strings;
 import io.listguard.common.Futures;
-import io.listguard.objectstore.ListPage;
-import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.objectstore.ObjectSummary;
-import io.listguard.objectstore.s3.SignatureV4;
+import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.s3.XmlElement;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/** The requests that address a whole bucket: listings and DeleteObjects. */
+/** The requests that address a whole bucket, except ListObjects. */
 final class BucketRequests {
   private final S3Backend backend;
 
@@ -25,105 +18,57 @@ final class BucketRequests {
     this.backend = backend;
   }
 
-  CompletableFuture<S3Response> listObjects(RequestHead request) {
-    boolean version2 = request.getParameter("list-type").equals("2");
-    int maxKeys =
-        Math.min(
-            ObjectStore.MAX_KEYS_PER_REQUEST,
-            Integer.parseInt(request.parameters().getOrDefault("max-keys", "1000")));
-    if (maxKeys < 0) {
-      throw new IllegalArgumentException("max-keys " + maxKeys + " is negative");
-    }
-    String prefix = request.getParameter("prefix");
-    String delimiter = request.getParameter("delimiter");
-    String startAfter = request.getParameter(version2 ? "start-after" : "marker");
-    if (!version2
-        && !delimiter.isEmpty()
-        && startAfter.length() > prefix.length()
-        && startAfter.endsWith(delimiter)) {
-      // A marker that is a common prefix skips the keys under it.
-      startAfter += Character.toString(Character.MAX_CODE_POINT);
-    }
-    var query =
-        new ListRequest(
-            prefix,
-            delimiter,
-            startAfter,
-            Strings.emptyToNull(request.getParameter("continuation-token")),
-            maxKeys);
-    CompletableFuture<ListPage> page =
-        maxKeys == 0
-            ? CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null))
-            : version2 ? backend.listObjects(query) : listNonEmptyPage(query);
-    return page.thenApply(result -> formatPage(request, query, result, version2));
+  S3Response headBucket() {
+    var response = new S3Response(200);
+    response.headers.set("x-amz-bucket-region", backend.getProperties().region());
+    return response;
   }
 
-  /** Version 1 resumes from a page's last key, so a truncated page must have one. */
-  private CompletableFuture<ListPage> listNonEmptyPage(ListRequest query) {
-    return backend
-        .listObjects(query)
-        .thenCompose(
-            page ->
-                page.objects().isEmpty()
-                        && page.commonPrefixes().isEmpty()
-                        && page.nextContinuationToken() != null
-                    ? listNonEmptyPage(query.withContinuationToken(page.nextContinuationToken()))
-                    : CompletableFuture.completedFuture(page));
+  S3Response getLocation() {
+    String region = backend.getProperties().region();
+    // S3 reports its first region as an empty constraint.
+    return new XmlBuilder("LocationConstraint")
+        .addText(region.equals("us-east-1") ? "" : region)
+        .toResponse(200);
   }
 
-  private static String encodeKey(RequestHead request, String key) {
-    return request.getParameter("encoding-type").equals("url")
-        ? SignatureV4.PATH_ESCAPER.escape(key)
-        : key;
-  }
-
-  private static S3Response formatPage(
-      RequestHead request, ListRequest query, ListPage page, boolean version2) {
-    var xml =
-        new XmlBuilder("ListBucketResult")
-            .add("Name", request.bucket())
-            .add("Prefix", encodeKey(request, query.prefix()))
-            .add("Delimiter", Strings.emptyToNull(encodeKey(request, query.delimiter())))
-            .add("EncodingType", request.parameters().get("encoding-type"))
-            .add("MaxKeys", query.maxKeys())
-            .add("IsTruncated", page.nextContinuationToken() != null);
-    if (version2) {
-      xml.add("KeyCount", page.objects().size() + page.commonPrefixes().size())
-          .add("StartAfter", Strings.emptyToNull(encodeKey(request, query.startAfter())))
-          .add("ContinuationToken", query.continuationToken())
-          .add("NextContinuationToken", page.nextContinuationToken());
-    } else {
-      xml.add("Marker", encodeKey(request, request.getParameter("marker")));
-      if (page.nextContinuationToken() != null) {
-        Stream.concat(
-                page.objects().stream().map(ObjectSummary::key), page.commonPrefixes().stream())
-            .max(
-                Comparator.comparing(
-                    key -> key.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned))
-            .ifPresent(last -> xml.add("NextMarker", encodeKey(request, last)));
-      }
-    }
-    for (ObjectSummary object : page.objects()) {
-      xml.open("Contents")
-          .add("Key", encodeKey(request, object.key()))
-          .add("LastModified", object.lastModified())
-          .add("ETag", S3Response.quoteEtag(object.etag()))
-          .add("Size", object.size())
-          .add("StorageClass", "STANDARD")
+  S3Response listBuckets(RequestHead request, String bucketName) {
+    String region = backend.getProperties().region();
+    var xml = new XmlBuilder("ListAllMyBucketsResult").open("Buckets");
+    if (bucketName.startsWith(request.getParameter("prefix"))
+        && request.parameters().getOrDefault("bucket-region", region).equals(region)) {
+      // Clients require a creation date, which is not known.
+      xml.open("Bucket")
+          .add("Name", bucketName)
+          .add("CreationDate", Instant.EPOCH)
+          .add("BucketRegion", region)
           .close();
     }
-    page.commonPrefixes()
-        .forEach(
-            prefix -> xml.open("CommonPrefixes").add("Prefix", encodeKey(request, prefix)).close());
-    return xml.toResponse(200);
+    addOwner(xml.close(), backend.getProperties());
+    return xml.add("Prefix", request.parameters().get("prefix")).toResponse(200);
+  }
+
+  static void addOwner(XmlBuilder xml, BucketProperties properties) {
+    if (!properties.owner().isEmpty()) {
+      xml.open("Owner").add("ID", properties.owner()).close();
+    }
   }
 
   CompletableFuture<S3Response> listUploads(RequestHead request) {
     var marker =
         new MultipartUpload(
-            request.getParameter("key-marker"), request.getParameter("upload-id-marker"));
+            request.getParameter("key-marker"),
+            PartChecksums.getBackendId(request.getParameter("upload-id-marker")));
+    int maxUploads = Integer.parseInt(request.parameters().getOrDefault("max-uploads", "1000"));
     return backend
         .listUploads(request.getParameter("prefix"), marker.key().isEmpty() ? null : marker)
+        .thenApply(
+            page ->
+                page.uploads().size() <= maxUploads
+                    ? page
+                    : new UploadPage(
+                        page.uploads().subList(0, maxUploads),
+                        page.uploads().get(maxUploads - 1).upload()))
         .thenApply(
             page -> {
               var xml =
@@ -133,14 +78,14 @@ final class BucketRequests {
                       .add("IsTruncated", page.nextStartAfter() != null);
               if (page.nextStartAfter() != null) {
                 MultipartUpload last = page.uploads().get(page.uploads().size() - 1).upload();
-                xml.add("NextKeyMarker", encodeKey(request, last.key()))
+                xml.add("NextKeyMarker", request.encodeKey(last.key()))
                     .add("NextUploadIdMarker", last.uploadId());
               }
               page.uploads()
                   .forEach(
                       pending ->
                           xml.open("Upload")
-                              .add("Key", encodeKey(request, pending.upload().key()))
+                              .add("Key", request.encodeKey(pending.upload().key()))
                               .add("UploadId", pending.upload().uploadId())
                               .add("Initiated", pending.initiated())
                               .close());
@@ -161,12 +106,6 @@ final class BucketRequests {
     if (keys.isEmpty() || keys.size() > ObjectStore.MAX_KEYS_PER_REQUEST) {
       throw new S3Exception(
           S3Exception.Code.MALFORMED_X_M_L, "Expected 1 to 1000 keys, not " + keys.size());
-    }
-    for (String condition : List.of("LastModifiedTime", "Size", "VersionId")) {
-      if (document.getChildren("Object").anyMatch(object -> object.findText(condition) != null)) {
-        throw new S3Exception(
-            S3Exception.Code.NOT_IMPLEMENTED, "DeleteObjects does not support " + condition);
-      }
     }
     boolean quiet = Boolean.parseBoolean(document.findText("Quiet"));
     return backend

@@ -1,10 +1,13 @@
 package io.listguard.s3api;
 
+import com.google.common.base.Utf8;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.s3.XmlElement;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ final class Exchange {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final S3Backend backend;
+  private final String bucketName;
   private final RequestHead request;
   private final S3Operation operation;
   private final BodyDecoder decoder;
@@ -22,11 +26,40 @@ final class Exchange {
   private @Nullable CompletableFuture<S3Backend.ObjectWriter> writer;
   private long writtenByteCount;
 
-  Exchange(S3Backend backend, RequestHead request, Authenticator.Seed seed) {
+  Exchange(S3Backend backend, String bucketName, RequestHead request, Authenticator.Seed seed) {
     this.backend = backend;
     this.request = request;
     this.operation = request.getOperation();
+    this.bucketName = bucketName;
+    RequestRules.checkHead(operation, request);
+    checkKeyLength();
+    checkOwner();
     this.decoder = new BodyDecoder(request.headers(), seed);
+  }
+
+  private void checkKeyLength() {
+    boolean creation = operation.isMutation() && operation != S3Operation.DELETE;
+    if ((creation || !backend.getProperties().hasLongKeys())
+        && Utf8.encodedLength(request.key()) > ObjectStore.MAX_KEY_BYTES) {
+      throw new S3Exception(
+          S3Exception.Code.KEY_TOO_LONG_ERROR,
+          "The key is longer than " + ObjectStore.MAX_KEY_BYTES + " bytes");
+    }
+  }
+
+  private void checkOwner() {
+    String owner = backend.getProperties().owner();
+    for (String name :
+        List.of("x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner")) {
+      if (!request.headers().get(name, owner).equals(owner)) {
+        throw new S3Exception(
+            S3Exception.Code.ACCESS_DENIED,
+            name
+                + (owner.isEmpty()
+                    ? " cannot be verified, because the endpoint has no configured owner"
+                    : " is not the bucket's owner"));
+      }
+    }
   }
 
   /** Completes when the exchange can take more of the body. */
@@ -84,19 +117,17 @@ final class Exchange {
     return switch (operation) {
       case GET, HEAD -> objects.getObject(request, operation == S3Operation.HEAD);
       case GET_TAGS -> objects.getTags(request);
-      case LIST -> bucket.listObjects(request);
+      case LIST -> new ListRequests(backend, request).listObjects();
       case LIST_UPLOADS -> bucket.listUploads(request);
-      case HEAD_BUCKET -> CompletableFuture.completedFuture(new S3Response(200));
+      case HEAD_BUCKET -> CompletableFuture.completedFuture(bucket.headBucket());
+      case GET_LOCATION -> CompletableFuture.completedFuture(bucket.getLocation());
+      case LIST_BUCKETS ->
+          CompletableFuture.completedFuture(bucket.listBuckets(request, bucketName));
       case PUT, UPLOAD_PART ->
           flushBuffer()
               .thenCompose(unused -> getWriter())
               .thenCompose(S3Backend.ObjectWriter::commit)
-              .thenApply(
-                  etag -> {
-                    var response = new S3Response(200);
-                    response.headers.set("etag", S3Response.quoteEtag(etag));
-                    return response;
-                  });
+              .thenApply(this::formatWriteResponse);
       case COPY, COPY_PART -> objects.copyObject(request, operation == S3Operation.COPY_PART);
       case RENAME -> objects.renameObject(request);
       case DELETE ->
@@ -109,11 +140,28 @@ final class Exchange {
     };
   }
 
+  private S3Response formatWriteResponse(String etag) {
+    var response = new S3Response(200);
+    boolean checkedPart = PartChecksums.isEnabled(request.getParameter("uploadId"));
+    Map<String, String> checksums = decoder.getVerifiedChecksums();
+    // A client repeats in its completion each checksum that the response to a part has.
+    if (operation == S3Operation.PUT || checkedPart) {
+      checksums.forEach(response.headers::set);
+    }
+    response.headers.set(
+        "etag",
+        S3Response.quoteEtag(checkedPart ? PartChecksums.formatEtag(etag, checksums) : etag));
+    return response;
+  }
+
   private XmlElement parseDocument() {
+    XmlElement document;
     try {
-      return XmlElement.parseDocument(buffer.toByteArray());
+      document = XmlElement.parseDocument(buffer.toByteArray());
     } catch (IllegalArgumentException e) {
       throw new S3Exception(S3Exception.Code.MALFORMED_X_M_L, "The body is not well-formed XML");
     }
+    RequestRules.checkDocument(operation, document);
+    return document;
   }
 }

@@ -2,6 +2,7 @@ package io.listguard.s3api;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadedPart;
@@ -11,8 +12,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that address one object. */
 final class ObjectRequests {
@@ -29,8 +30,7 @@ final class ObjectRequests {
             reader -> {
               ObjectSummary object = reader.getHead().summary();
               boolean modified = checkConditions(request.headers(), "", object);
-              ByteRange range =
-                  modified ? ByteRange.parse(request.headers().get("range"), object.size()) : null;
+              ByteRange range = modified ? selectRange(request, object) : null;
               var response = new S3Response(!modified ? 304 : range == null ? 200 : 206);
               response.range = range == null ? new ByteRange(0, object.size()) : range;
               response.source = modified && !headOnly ? reader : null;
@@ -39,7 +39,8 @@ final class ObjectRequests {
                   .set("etag", S3Response.quoteEtag(object.etag()))
                   .set("last-modified", DateFormatter.format(Date.from(object.lastModified())))
                   .set("accept-ranges", "bytes");
-              AttributeHeaders.formatResponse(reader.getHead().metadata(), response.headers);
+              AttributeHeaders.formatResponse(reader.getHead(), response.headers);
+              AttributeHeaders.applyOverrides(request, response.headers);
               if (range != null) {
                 response.headers.set(
                     "content-range",
@@ -54,17 +55,48 @@ final class ObjectRequests {
             });
   }
 
+  /** Returns null for the whole object. */
+  private static @Nullable ByteRange selectRange(RequestHead request, ObjectSummary object) {
+    HttpHeaders headers = request.headers();
+    if (request.parameters().containsKey("partNumber")) {
+      return selectPart(request, object);
+    }
+    String validator = headers.get("if-range");
+    boolean current =
+        validator == null
+            || validator.equals(S3Response.quoteEtag(object.etag()))
+            || parseDate(headers, "if-range", -1) == object.lastModified().toEpochMilli();
+    return current ? ByteRange.parse(headers.get("range"), object.size()) : null;
+  }
+
+  /** Only the ETag of a multipart object has a hyphen, which precedes the part count. */
+  private static @Nullable ByteRange selectPart(RequestHead request, ObjectSummary object) {
+    int partNumber = request.getPartNumber();
+    if (request.headers().contains("range")) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_REQUEST, "Range and partNumber exclude each other");
+    }
+    if (object.etag().contains("-") && !object.etag().endsWith("-1")) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED,
+          "The part sizes of " + object.key() + " are not stored; use Range instead of partNumber");
+    }
+    if (partNumber > 1) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_PART_NUMBER,
+          object.key() + " has one part, and no part " + partNumber);
+    }
+    return object.size() == 0 ? null : new ByteRange(0, object.size());
+  }
+
   CompletableFuture<S3Response> getTags(RequestHead request) {
     return backend
         .openReader(request.key(), /* headOnly= */ true)
+        .thenCompose(S3Backend.ObjectReader::readMetadata)
         .thenApply(
-            reader ->
+            metadata ->
                 ObjectTags.formatResponse(
-                    reader
-                        .getHead()
-                        .metadata()
-                        .headers()
-                        .getOrDefault(AttributeHeaders.TAGGING, "")));
+                    metadata.headers().getOrDefault(ObjectMetadata.TAGGING, "")));
   }
 
   /** Throws if If-Match or If-Unmodified-Since fails, and returns false for "not modified". */
@@ -73,14 +105,20 @@ final class ObjectRequests {
     String match = headers.get(prefix + "if-match");
     if (match != null
         ? !matchesEtag(match, object)
-        : modifiedMillis > headers.getTimeMillis(prefix + "if-unmodified-since", Long.MAX_VALUE)) {
+        : modifiedMillis > parseDate(headers, prefix + "if-unmodified-since", Long.MAX_VALUE)) {
       throw new S3Exception(
           S3Exception.Code.PRECONDITION_FAILED, "A precondition does not hold for " + object.key());
     }
     String noneMatch = headers.get(prefix + "if-none-match");
     return noneMatch != null
         ? !matchesEtag(noneMatch, object)
-        : modifiedMillis > headers.getTimeMillis(prefix + "if-modified-since", Long.MIN_VALUE);
+        : modifiedMillis > parseDate(headers, prefix + "if-modified-since", Long.MIN_VALUE);
+  }
+
+  /** HTTP says to ignore a malformed date. */
+  private static long parseDate(HttpHeaders headers, String name, long defaultMillis) {
+    Date date = DateFormatter.parseHttpDate(headers.get(name, ""));
+    return date == null ? defaultMillis : date.toInstant().toEpochMilli();
   }
 
   private static boolean matchesEtag(String header, ObjectSummary object) {
@@ -103,8 +141,16 @@ final class ObjectRequests {
           S3Exception.Code.NO_SUCH_BUCKET,
           "The copy source " + source + " is not in bucket " + request.bucket());
     }
+    String sourceKey = source.substring(request.bucket().length() + 1);
+    if (!part
+        && sourceKey.equals(request.key())
+        && !AttributeHeaders.changesAttributes(request.headers())) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_REQUEST,
+          "A copy of " + sourceKey + " onto itself must change an attribute");
+    }
     return backend
-        .openReader(source.substring(request.bucket().length() + 1), /* headOnly= */ false)
+        .openReader(sourceKey, /* headOnly= */ false)
         .thenCompose(
             reader -> {
               ObjectSummary object = reader.getHead().summary();
@@ -112,23 +158,13 @@ final class ObjectRequests {
                 throw new S3Exception(
                     S3Exception.Code.PRECONDITION_FAILED, "The copy source is not modified");
               }
-              ByteRange range =
-                  Objects.requireNonNullElse(
-                      ByteRange.parse(
-                          request.headers().get("x-amz-copy-source-range"), object.size()),
-                      new ByteRange(0, object.size()));
+              ByteRange range = selectCopyRange(request, object);
               if (range.length() > ObjectStore.MAX_REQUEST_BYTES) {
                 throw new S3Exception(
                     S3Exception.Code.INVALID_REQUEST,
                     "The copy source is larger than " + ObjectStore.MAX_REQUEST_BYTES + " bytes");
               }
-              return (part
-                      ? openWriter(request)
-                      : backend.openWriter(
-                          request.key(),
-                          AttributeHeaders.parseCopyRequest(
-                              request.headers(), reader.getHead().metadata()),
-                          request.getWriteCondition()))
+              return (part ? openWriter(request) : openCopyWriter(request, reader))
                   .thenCompose(writer -> range.copy(reader, writer));
             })
         .thenApply(
@@ -137,6 +173,38 @@ final class ObjectRequests {
                     .add("ETag", S3Response.quoteEtag(etag))
                     .add("LastModified", backend.getTime())
                     .toResponse(200));
+  }
+
+  private CompletableFuture<S3Backend.ObjectWriter> openCopyWriter(
+      RequestHead request, S3Backend.ObjectReader source) {
+    CompletableFuture<ObjectMetadata> original =
+        AttributeHeaders.isReplaced(request.headers(), "tagging")
+            ? CompletableFuture.completedFuture(source.getHead().metadata())
+            : source.readMetadata();
+    return original.thenCompose(
+        metadata ->
+            backend.openWriter(
+                request.key(),
+                AttributeHeaders.parseCopyRequest(request.headers(), metadata),
+                request.getWriteCondition()));
+  }
+
+  /** Unlike the range of a read, that of a copy must be valid and end within the object. */
+  private static ByteRange selectCopyRange(RequestHead request, ObjectSummary source) {
+    String header = request.headers().get("x-amz-copy-source-range");
+    if (header == null) {
+      return new ByteRange(0, source.size());
+    }
+    ByteRange range = ByteRange.parse(header, Long.MAX_VALUE);
+    if (range == null || range.offset() + range.length() > source.size()) {
+      throw new IllegalArgumentException(
+          "x-amz-copy-source-range "
+              + header
+              + " is not within a source of "
+              + source.size()
+              + " bytes");
+    }
+    return range;
   }
 
   /** As in S3, the source may start with the bucket's name. */
@@ -157,32 +225,28 @@ final class ObjectRequests {
         .thenApply(
             upload ->
                 describeObject("InitiateMultipartUploadResult", request)
-                    .add("UploadId", upload.uploadId())
+                    .add("UploadId", PartChecksums.formatUploadId(request, upload.uploadId()))
                     .toResponse(200));
   }
 
   CompletableFuture<S3Response> completeUpload(RequestHead request, XmlElement document) {
-    List<UploadedPart> parts =
-        document
-            .getChildren("Part")
-            .map(
-                part ->
-                    new UploadedPart(
-                        Integer.parseInt(part.getText("PartNumber").strip()),
-                        RequestHead.unquoteEtag(part.getText("ETag"))))
-            .toList();
+    List<UploadedPart> parts = document.getChildren("Part").map(PartChecksums::parsePart).toList();
     if (parts.isEmpty()
         || !Comparators.isInStrictOrder(parts, Comparator.comparingInt(UploadedPart::partNumber))) {
       throw new S3Exception(
           S3Exception.Code.INVALID_PART_ORDER, "Expected one or more parts in ascending order");
     }
-    return backend
-        .completeUpload(request.getUpload(), parts, request.getWriteCondition())
-        .thenApply(
-            etag ->
-                describeObject("CompleteMultipartUploadResult", request)
-                    .add("ETag", S3Response.quoteEtag(etag))
-                    .toResponse(200));
+    String length = request.headers().get("x-amz-mp-object-size");
+    CompletableFuture<String> completion =
+        length == null
+            ? backend.completeUpload(request.getUpload(), parts, request.getWriteCondition())
+            : backend.completeUpload(
+                request.getUpload(), parts, request.getWriteCondition(), Long.parseLong(length));
+    return completion.thenApply(
+        etag ->
+            describeObject("CompleteMultipartUploadResult", request)
+                .add("ETag", S3Response.quoteEtag(etag))
+                .toResponse(200));
   }
 
   private static XmlBuilder describeObject(String rootName, RequestHead request) {

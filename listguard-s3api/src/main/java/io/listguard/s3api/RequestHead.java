@@ -1,7 +1,7 @@
 package io.listguard.s3api;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -10,10 +10,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The decoded request line and headers of a path-style request. */
 record RequestHead(
@@ -23,6 +22,10 @@ record RequestHead(
     String key,
     SortedMap<String, String> parameters,
     HttpHeaders headers) {
+  private static final Pattern SIGNATURE_PARAMETER =
+      Pattern.compile(
+          "x-amz-(algorithm|credential|date|expires|signedheaders|signature|content-sha256)");
+
   /** Throws IllegalArgumentException or {@link S3Exception} for a malformed target. */
   static RequestHead parse(HttpRequest request) {
     var target =
@@ -32,11 +35,6 @@ record RequestHead(
     target.parameters().forEach((name, values) -> parameters.put(name, values.get(0)));
     String[] components = target.path().split("/", 3);
     String key = components.length > 2 ? components[2] : "";
-    if (Utf8.encodedLength(key) > ObjectStore.MAX_KEY_BYTES) {
-      throw new S3Exception(
-          S3Exception.Code.KEY_TOO_LONG_ERROR,
-          "The key is longer than " + ObjectStore.MAX_KEY_BYTES + " bytes");
-    }
     return new RequestHead(
         request.method().name(),
         SignatureV4.PATH_ESCAPER.escape(target.path()),
@@ -46,28 +44,24 @@ record RequestHead(
         request.headers());
   }
 
-  /** Subresources that would otherwise be mistaken for the object or the listing itself. */
-  private static final List<String> UNSUPPORTED_PARAMETERS =
-      List.of(
-          "acl",
-          "attributes",
-          "cors",
-          "encryption",
-          "legal-hold",
-          "lifecycle",
-          "location",
-          "policy",
-          "retention",
-          "tagging",
-          "torrent",
-          "versionId",
-          "versioning",
-          "versions");
+  /** Adds the x-amz- parameters of a presigned URL to the headers, as S3 does. */
+  void copyParametersToHeaders() {
+    parameters.forEach(
+        (name, value) -> {
+          String header = Ascii.toLowerCase(name);
+          if (header.startsWith("x-amz-") && !SIGNATURE_PARAMETER.matcher(header).matches()) {
+            headers.set(header, encodeAsBytes(value));
+          }
+        });
+  }
 
+  /** Returns {@code text} in UTF-8 with one character for each byte, as a header holds it. */
+  static String encodeAsBytes(String text) {
+    return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Returns the operation that the method and the subresource select. */
   S3Operation getOperation() {
-    if (method.equals("GET") && !key.isEmpty() && parameters.containsKey("tagging")) {
-      return S3Operation.GET_TAGS;
-    }
     boolean part = parameters.containsKey("uploadId");
     boolean uploads = parameters.containsKey("uploads");
     boolean copy = headers.contains("x-amz-copy-source");
@@ -76,10 +70,17 @@ record RequestHead(
           case "HEAD bucket" -> S3Operation.HEAD_BUCKET;
           // Creating the bucket that exists succeeds, which rclone relies on.
           case "PUT bucket" -> parameters.isEmpty() ? S3Operation.HEAD_BUCKET : null;
-          case "GET bucket" -> uploads ? S3Operation.LIST_UPLOADS : S3Operation.LIST;
+          case "GET bucket" -> {
+            if (bucket.isEmpty()) {
+              yield S3Operation.LIST_BUCKETS;
+            }
+            yield parameters.containsKey("location")
+                ? S3Operation.GET_LOCATION
+                : uploads ? S3Operation.LIST_UPLOADS : S3Operation.LIST;
+          }
           case "POST bucket" ->
               parameters.containsKey("delete") ? S3Operation.DELETE_OBJECTS : null;
-          case "GET" -> part ? null : S3Operation.GET;
+          case "GET" -> parameters.containsKey("tagging") ? S3Operation.GET_TAGS : S3Operation.GET;
           case "HEAD" -> S3Operation.HEAD;
           case "DELETE" -> part ? S3Operation.ABORT_UPLOAD : S3Operation.DELETE;
           case "POST" ->
@@ -94,17 +95,10 @@ record RequestHead(
           }
           default -> null;
         };
-    if (operation == null || !Collections.disjoint(UNSUPPORTED_PARAMETERS, parameters.keySet())) {
+    if (operation == null) {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED,
           method + " with the parameters " + parameters.keySet() + " is not supported");
-    }
-    // Ignoring a condition would change an object that the caller meant to protect.
-    if ((operation == S3Operation.RENAME
-        && headers.names().stream()
-            .anyMatch(name -> name.matches("(?i)x-amz-rename-source-if-.*|if-.*-since")))) {
-      throw new S3Exception(
-          S3Exception.Code.NOT_IMPLEMENTED, operation + " does not support this condition");
     }
     return operation;
   }
@@ -114,7 +108,7 @@ record RequestHead(
   }
 
   MultipartUpload getUpload() {
-    return new MultipartUpload(key, getParameter("uploadId"));
+    return new MultipartUpload(key, PartChecksums.getBackendId(getParameter("uploadId")));
   }
 
   int getPartNumber() {
@@ -126,9 +120,28 @@ record RequestHead(
     return partNumber;
   }
 
-  /** Decodes a header that holds a path, without its leading slash. */
+  /** Encodes a key for the response to a listing. */
+  String encodeKey(String listedKey) {
+    return getParameter("encoding-type").equals("url")
+        ? SignatureV4.PATH_ESCAPER.escape(listedKey)
+        : listedKey;
+  }
+
+  /**
+   * Decodes a header that holds a path, without its leading slash. Some clients do not encode the
+   * path, so "?" and "#" do not end it: that would name another object.
+   */
   String getPathHeader(String name) {
-    String path = new QueryStringDecoder(headers.get(name, "")).path();
+    String[] fields = headers.get(name, "").split("\\?versionId=", 2);
+    if (fields.length > 1 && !fields[1].equals("null")) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED,
+          "The only versionId that " + name + " supports is null");
+    }
+    // The HTTP decoder made one character of each byte.
+    String text =
+        new String(fields[0].getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+    String path = QueryStringDecoder.decodeComponent(text.replace("+", "%2B"));
     return path.startsWith("/") ? path.substring(1) : path;
   }
 
@@ -138,6 +151,11 @@ record RequestHead(
 
   S3Backend.WriteCondition getWriteCondition() {
     String expected = headers.get("if-match");
+    if (expected != null && headers.contains("if-none-match")) {
+      throw new S3Exception(
+          S3Exception.Code.NOT_IMPLEMENTED,
+          "A write supports If-Match or If-None-Match, but not both");
+    }
     return new S3Backend.WriteCondition(
         expected == null ? null : unquoteEtag(expected), headers.contains("if-none-match"));
   }

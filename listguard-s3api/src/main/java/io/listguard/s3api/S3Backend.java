@@ -24,6 +24,11 @@ public interface S3Backend {
   interface ObjectReader {
     ObjectHead getHead();
 
+    /** Returns the attributes with the tags, which the head may only count. */
+    default CompletableFuture<ObjectMetadata> readMetadata() {
+      return CompletableFuture.completedFuture(getHead().metadata());
+    }
+
     /** Returns 1 to {@code maxLength} bytes from {@code offset}, which is within the object. */
     CompletableFuture<ByteBuffer> read(long offset, int maxLength);
   }
@@ -50,6 +55,10 @@ public interface S3Backend {
 
   /** Returns the clock against which signatures expire. */
   Instant getTime();
+
+  default BucketProperties getProperties() {
+    return BucketProperties.DEFAULT;
+  }
 
   /** Surrounds each authenticated request, once its body has arrived. */
   default <T> CompletableFuture<T> intercept(
@@ -88,6 +97,16 @@ public interface S3Backend {
   /** Returns the ETag. {@code parts} is ascending and not empty. */
   CompletableFuture<String> completeUpload(
       MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition);
+
+  /** Completes an upload on the further condition that the object has {@code expectedLength}. */
+  default CompletableFuture<String> completeUpload(
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      WriteCondition condition,
+      long expectedLength) {
+    throw new S3Exception(
+        S3Exception.Code.NOT_IMPLEMENTED, "x-amz-mp-object-size is not supported");
+  }
 
   CompletableFuture<Void> abortUpload(MultipartUpload upload);
 

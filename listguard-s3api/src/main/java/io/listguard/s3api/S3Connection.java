@@ -87,12 +87,14 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     try {
       RequestHead head = RequestHead.parse(request);
       Authenticator.Seed seed = authenticator.authenticate(head, backend.getTime());
-      if (!head.bucket().equals(bucket)) {
+      head.copyParametersToHeaders();
+      if (!head.bucket().equals(bucket)
+          && !(head.encodedPath().equals("/") && head.method().equals("GET"))) {
         throw new S3Exception(
             S3Exception.Code.NO_SUCH_BUCKET,
             "This endpoint serves only the bucket " + bucket + ", in path style");
       }
-      exchange = new Exchange(backend, head, seed);
+      exchange = new Exchange(backend, bucket, head, seed);
       if (HttpUtil.is100ContinueExpected(request)) {
         channel.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Serves one bucket over the S3 protocol, in path style, to the holders of one key pair. */
 public final class S3Server implements AutoCloseable {
   private static final int IDLE_BODY_TIMEOUT_SECONDS = 20;
+
+  /** Holds the longest path that a rename can produce, with every byte percent-encoded. */
+  private static final int MAX_TARGET_BYTES = 128 << 10;
+
   private static final HttpDecoderConfig LIMITS =
       new HttpDecoderConfig()
-          .setMaxInitialLineLength(16 << 10)
-          .setMaxHeaderSize(16 << 10)
+          .setMaxInitialLineLength(MAX_TARGET_BYTES)
+          .setMaxHeaderSize(MAX_TARGET_BYTES)
           .setMaxChunkSize(256 << 10);
 
   /** The bucket's name and its key pair. */

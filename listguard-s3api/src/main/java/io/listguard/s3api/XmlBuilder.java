@@ -59,10 +59,14 @@ final class XmlBuilder {
   @CanIgnoreReturnValue
   XmlBuilder add(String name, @Nullable Object value) {
     if (value != null) {
-      open(name);
-      text.append(ESCAPER.escape(value.toString()));
-      close();
+      open(name).addText(value.toString()).close();
     }
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  XmlBuilder addText(String value) {
+    text.append(ESCAPER.escape(value));
     return this;
   }
 

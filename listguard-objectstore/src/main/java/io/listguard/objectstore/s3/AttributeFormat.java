@@ -23,7 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An object's attributes in S3's headers and documents. A header has one character per byte. */
-final class AttributeFormat {
+public final class AttributeFormat {
   private static final String CONTENT_TYPE = "content-type";
   private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
   private static final Pattern ENCODED_WORD =
@@ -32,7 +32,7 @@ final class AttributeFormat {
   private AttributeFormat() {}
 
   /** Any other header in {@code metadata} is left out, because it could change the request. */
-  static Map<String, String> toHeaders(ObjectMetadata metadata) {
+  public static Map<String, String> toHeaders(ObjectMetadata metadata) {
     Map<String, String> headers = new HashMap<>();
     if (!metadata.contentType().isEmpty()) {
       headers.put(CONTENT_TYPE, encodeText(metadata.contentType()));

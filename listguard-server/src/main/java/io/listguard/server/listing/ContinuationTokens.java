@@ -43,7 +43,11 @@ final class ContinuationTokens {
     } catch (InvalidProtocolBufferException e) {
       throw new RequestException(ErrorCode.INVALID_ARGUMENT, "continuation_token is malformed");
     }
-    if (token.getQueryHash() != hashQuery(path, request) || token.getTimestamp() <= 0) {
+    // A position in a recursive listing is also one among the children.
+    if ((token.getQueryHash() != hashQuery(path, request)
+            && token.getQueryHash()
+                != hashQuery(path, request.toBuilder().setRecursive(true).build()))
+        || token.getTimestamp() <= 0) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
           "continuation_token was not issued for this path, recursive and name_prefix");

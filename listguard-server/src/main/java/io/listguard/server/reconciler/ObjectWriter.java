@@ -16,6 +16,7 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.WriteMode;
+import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.reconciler.proto.Claim;
 import java.math.RoundingMode;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectWriter {
   /** The name of the user metadata that holds the id of the claim that wrote the object. */
-  static final String STAMP_NAME = "listguard-claim";
+  static final String STAMP_NAME = ClaimStamp.NAME;
 
   private static final int MAX_CONCURRENT_PARTS = 16;
   private static final int MAX_DELETE_RETRIES = 4;

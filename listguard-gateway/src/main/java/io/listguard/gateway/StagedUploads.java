@@ -1,0 +1,135 @@
+package io.listguard.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.listguard.client.FileInfo;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.NotAppliedException;
+import io.listguard.client.StagedObject;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.MultipartUpload;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.UploadedPart;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.S3Backend;
+import io.listguard.s3api.S3Exception;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A multipart upload is the store's own upload to a staging key, which the upload id names, so any
+ * gateway can continue it.
+ *
+ * <p>Invariant: an upload is committed at most once, because the index refuses a second commit of
+ * its staging key. A repeated completion succeeds only if the file has this completion's token.
+ */
+record StagedUploads(ListGuardClient client, ObjectStore store, Scheduler scheduler) {
+  private static final Duration MAX_UPLOAD_TIME = Duration.ofHours(24);
+
+  CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
+    return client
+        .allocateStagingKeyAsync(scheduler.sleep(MAX_UPLOAD_TIME))
+        .thenCompose(stagingKey -> store.createUpload(stagingKey, metadata, null))
+        .thenApply(staged -> UploadId.of(staged, metadata).format(key));
+  }
+
+  CompletableFuture<String> uploadPart(UploadId id, int partNumber, byte[] content) {
+    return store
+        .uploadPart(id.staged(), partNumber, ByteBuffer.wrap(content), null)
+        .thenApply(UploadedPart::etag);
+  }
+
+  CompletableFuture<Void> abortUpload(MultipartUpload upload) {
+    return store.abortUpload(UploadId.parse(upload).staged(), null);
+  }
+
+  CompletableFuture<String> completeUpload(
+      MultipartUpload upload,
+      List<UploadedPart> parts,
+      S3Backend.WriteCondition condition,
+      OptionalLong expectedLength) {
+    UploadId id = UploadId.parse(upload);
+    String path = "/" + upload.key();
+    var hasher = Hashing.sha256().newHasher().putString(id.staged().key(), UTF_8);
+    parts.forEach(part -> hasher.putInt(part.partNumber()).putString(part.etag(), UTF_8));
+    long token = hasher.hash().asLong();
+    CompletableFuture<FileInfo> committed =
+        assembleObject(id.staged(), parts)
+            .thenCompose(
+                head -> {
+                  long length = head.summary().size();
+                  if (expectedLength.orElse(length) != length) {
+                    throw new S3Exception(
+                        S3Exception.Code.INVALID_REQUEST,
+                        "The parts have " + length + " bytes, and not x-amz-mp-object-size");
+                  }
+                  return client.commitStagedAsync(
+                      path,
+                      new StagedObject(id.staged().key(), length, head.summary().etag(), token),
+                      GatewayBucket.toOptions(
+                          condition,
+                          head.metadata()
+                              .withHeaders(head.verbatimHeaders())
+                              .withHeaders(id.hiddenHeaders())));
+                });
+    return committed
+        .exceptionallyCompose(
+            failure ->
+                client
+                    .findCommittedAsync(path, token)
+                    .thenCompose(
+                        file ->
+                            file.map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> translateSecondCommit(committed))))
+        .thenApply(FileInfo::etag);
+  }
+
+  /** Nothing else writes the staging key, so an object there is that of an earlier completion. */
+  private CompletableFuture<ObjectHead> assembleObject(
+      MultipartUpload staged, List<UploadedPart> parts) {
+    return Futures.recover(
+        store
+            .completeUpload(staged, parts, null)
+            .thenCompose(etag -> store.headObject(staged.key())),
+        ObjectStoreException.class,
+        failure ->
+            switch (failure.getKind()) {
+              case NO_SUCH_UPLOAD ->
+                  Futures.recover(
+                      store.headObject(staged.key()),
+                      ObjectStoreException.class,
+                      headFailure -> {
+                        throw headFailure.isTransient() ? headFailure : failure;
+                      });
+              case REJECTED ->
+                  throw new S3Exception(
+                      String.valueOf(failure.getMessage()).contains("EntityTooSmall")
+                          ? S3Exception.Code.ENTITY_TOO_SMALL
+                          : S3Exception.Code.INVALID_PART,
+                      String.valueOf(failure.getMessage()));
+              default -> throw failure;
+            });
+  }
+
+  private static CompletableFuture<FileInfo> translateSecondCommit(
+      CompletableFuture<FileInfo> commit) {
+    return Futures.recover(
+        commit,
+        NotAppliedException.class,
+        failure -> {
+          if (failure.getCode() == ErrorCode.PERMISSION_DENIED
+              && String.valueOf(failure.getMessage()).contains("already been committed")) {
+            throw new S3Exception(S3Exception.Code.NO_SUCH_UPLOAD, "The upload has been completed");
+          }
+          return commit;
+        });
+  }
+}
