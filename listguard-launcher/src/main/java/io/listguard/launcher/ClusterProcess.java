@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -205,6 +206,15 @@ public final class ClusterProcess {
       log.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
       String tail = new String(log.readAllBytes(), UTF_8).strip();
       return new IOException(name + " " + problem + ". " + getLogFile() + " ends with:\n" + tail);
+    }
+  }
+
+  /** Returns an index node's metrics in the text format of Prometheus. */
+  public String readMetrics(String token) throws IOException {
+    HttpURLConnection connection = ProcessRole.openHttpConnection(getSettings(), "/metrics");
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    try (var body = connection.getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8);
     }
   }
 

@@ -107,15 +107,20 @@ public enum ProcessRole {
     }
   }
 
-  private static int queryReadiness(Settings settings) throws IOException {
-    String url =
-        ClientFiles.getScheme(settings) + settings.get(NodeSettings.HTTP_ADDRESS) + "/ready";
+  /** Prepares a request for {@code path} to an index node's HTTP port. */
+  static HttpURLConnection openHttpConnection(Settings settings, String path) throws IOException {
+    String url = ClientFiles.getScheme(settings) + settings.get(NodeSettings.HTTP_ADDRESS) + path;
     var connection = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
     Optional<Path> authority = settings.get(TlsSettings.CA_CERTIFICATE);
     if (connection instanceof HttpsURLConnection secure && authority.isPresent()) {
       secure.setSSLSocketFactory(Tls.createJdkClientContext(authority.get()).getSocketFactory());
     }
     connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+    return connection;
+  }
+
+  private static int queryReadiness(Settings settings) throws IOException {
+    HttpURLConnection connection = openHttpConnection(settings, "/ready");
     try {
       return connection.getResponseCode();
     } finally {

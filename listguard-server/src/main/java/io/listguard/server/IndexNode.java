@@ -42,6 +42,7 @@ import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.EndpointAdvertiser;
 import io.listguard.server.rpc.PeerChannels;
+import io.listguard.server.rpc.PeerRequestCounter;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.transaction.Index;
@@ -260,13 +261,18 @@ public final class IndexNode {
         NodeSettings.PEER_ADDRESS,
         RpcServer.builder(scheduler.peerLoops, this::authenticatePeer)
             .setControlLoops(scheduler.pingLoop)
-            .addService(RpcService.RAFT, RaftRequest.parser(), replicas)
+            .addService(
+                RpcService.RAFT,
+                RaftRequest.parser(),
+                PeerRequestCounter.countRequests(metrics, "raft", RaftRequest::getType, replicas))
             .addService(RpcService.CLIENT, Request.parser(), adminHandler)
             .addService(
                 RpcService.PEER,
                 PeerRequest.parser(),
-                (principal, request) ->
-                    transactions.handle(request.message()).thenApply(RpcMessage::of)));
+                PeerRequestCounter.countIndexRequests(
+                    metrics,
+                    (principal, request) ->
+                        transactions.handle(request.message()).thenApply(RpcMessage::of))));
   }
 
   private Principal authenticatePeer(String token) {

@@ -2,6 +2,7 @@ package io.listguard.verification.scale;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
@@ -23,24 +24,36 @@ final class ClientPool implements Closeable {
   /** Outlasts a failover on a slow machine. */
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(50);
 
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  /** Each attempt is one call of a client, which itself retries until {@code timeout}. */
+  record CallPolicy(Duration timeout, int maxAttemptCount) {
+    static final CallPolicy RETRYING = new CallPolicy(CALL_TIMEOUT, 3);
+    static final CallPolicy CLIENT_DEFAULTS = new CallPolicy(ClientBuilder.DEFAULT_TIMEOUT, 1);
+  }
+
   private static final Set<ErrorCode> RETRYABLE_CODES =
       Set.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.STORE_UNAVAILABLE);
 
   private final List<ListGuardClient> clients;
+  private final CallPolicy policy;
   private final Executor executor;
   private final Runnable onRefusal;
   private final AtomicInteger callCount = new AtomicInteger();
 
   /** Results complete on {@code executor}, so that checks do not delay the network threads. */
-  ClientPool(List<ListGuardClient> clients, Executor executor, Runnable onRefusal) {
+  ClientPool(
+      List<ListGuardClient> clients, CallPolicy policy, Executor executor, Runnable onRefusal) {
     this.clients = clients;
+    this.policy = policy;
     this.executor = executor;
     this.onRefusal = onRefusal;
   }
 
   ListGuardClient takeNextClient() {
     return clients.get(Math.floorMod(callCount.getAndIncrement(), clients.size()));
+  }
+
+  CallPolicy getPolicy() {
+    return policy;
   }
 
   int getClientCount() {
@@ -79,7 +92,8 @@ final class ClientPool implements Closeable {
         operation.apply(takeNextClient()),
         NotAppliedException.class,
         failure -> {
-          if (attemptNumber == MAX_ATTEMPT_COUNT || !RETRYABLE_CODES.contains(failure.getCode())) {
+          if (attemptNumber == policy.maxAttemptCount
+              || !RETRYABLE_CODES.contains(failure.getCode())) {
             return CompletableFuture.failedFuture(failure);
           }
           onRefusal.run();

@@ -1,13 +1,11 @@
 package io.listguard.verification.scale;
 
 import com.google.common.collect.Maps;
-import io.listguard.common.ValueType;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.verification.faults.ClusterInspector;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,35 +32,12 @@ public final class FailoverCommand extends NightlyCommand {
   /** Leaves out directory changes, which wait for each other in the client. */
   private static final List<String> WRITES = List.of("create", "delete");
 
-  private enum Fault {
-    KILL,
-    STOP,
-    PAUSE;
-
-    void injectFault(ClusterProcess node) {
-      try {
-        switch (this) {
-          case KILL -> node.kill();
-          case STOP -> node.stop();
-          case PAUSE -> node.pause();
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    @Override
-    public String toString() {
-      return ValueType.formatConstant(this);
-    }
-  }
-
   @Option(
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
       description = "kill (SIGKILL), stop (SIGTERM), or pause (SIGSTOP, silent as a power loss).")
-  private List<Fault> faults = new ArrayList<>(List.of(Fault.KILL));
+  private List<NodeFault> faults = new ArrayList<>(List.of(NodeFault.KILL));
 
   @Option(
       names = "--recovery-time",
@@ -85,7 +59,7 @@ public final class FailoverCommand extends NightlyCommand {
 
   @Override
   void measureFaults(ScenarioContext context, NightlyMeasurement load) throws IOException {
-    for (Fault fault : faults) {
+    for (NodeFault fault : faults) {
       List<NodeStatus> nodes = new ArrayList<>(awaitLeaders(context).getNodesList());
       nodes.sort(Comparator.comparing(NodeStatus::getLeadsSequencer).reversed());
       for (NodeStatus node : nodes) {
@@ -95,15 +69,12 @@ public final class FailoverCommand extends NightlyCommand {
   }
 
   private void measureFault(
-      ScenarioContext context, NightlyMeasurement load, Fault fault, int nodeId)
+      ScenarioContext context, NightlyMeasurement load, NodeFault fault, int nodeId)
       throws IOException {
     boolean leadsSequencer = awaitLeaders(context).getNodes(nodeId).getLeadsSequencer();
     String name = fault + (leadsSequencer ? "_sequencer_node_" : "_node_") + nodeId;
     ClusterProcess node = context.getIndexNode(nodeId);
-    CompletableFuture<Void> injection =
-        CompletableFuture.runAsync(
-            () -> fault.injectFault(node),
-            CompletableFuture.delayedExecutor(FAULT_DELAY.toNanos(), TimeUnit.NANOSECONDS));
+    CompletableFuture<Void> injection = fault.injectAfter(FAULT_DELAY, node);
     reportGaps(context, name, load.run(FAULT_RUN_DURATION));
     injection.join();
     node.resume();

@@ -25,9 +25,9 @@ final class JobParents {
   static final String TEMPORARY_NAME = "_temporary";
   static final GeneratedObjects EXISTING_OBJECTS = new GeneratedObjects(2_000_000_000L, 1);
 
-  private static final int MERGED_COUNT = 10;
+  static final int MERGED_COUNT = 10;
   private static final int AUTHORITATIVE_COUNT = 64;
-  private static final int DAYS_PER_TABLE = 227;
+  static final int DAYS_PER_TABLE = 227;
 
   private final AtomicInteger jobCount = new AtomicInteger();
   private final List<Job> jobsInMergedParents = new CopyOnWriteArrayList<>();

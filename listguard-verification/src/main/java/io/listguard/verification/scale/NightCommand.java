@@ -69,6 +69,7 @@ public final class NightCommand extends ScenarioCommand {
               context,
               context.createClients(generator.getShare(profile.writerCount), index -> false),
               context.createClients(generator.getShare(profile.writerCount / 3), index -> true),
+              new ImportedTables(context, 0),
               profile.getDirectorySizes());
       workload.preload(
           generator.getShare(Objects.requireNonNullElse(liveFileCount, profile.fileCount)));

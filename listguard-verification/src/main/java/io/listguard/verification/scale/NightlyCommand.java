@@ -2,15 +2,22 @@ package io.listguard.verification.scale;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.listguard.common.Settings;
+import io.listguard.common.Units;
 import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.ProcessRole;
+import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Violation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,11 +26,22 @@ import picocli.CommandLine.Option;
 /** {@code listguard bench nightly}. docs/benchmarks.md defines the workload. */
 @Command(name = "nightly", description = "Run the commit-and-list cycle, and check every answer.")
 public class NightlyCommand extends ScenarioCommand {
+  private static final Duration FAULT_DELAY = Duration.ofSeconds(5);
+  private static final Duration FAULT_RUN_DURATION = Duration.ofSeconds(20);
+
+  /** Clients return to a failed node after this time. */
+  private static final Duration RECOVERY_TIME = Duration.ofSeconds(30);
+
   @Option(names = "--profile", description = "Sets the defaults: ${COMPLETION-CANDIDATES}.")
   NightlyProfile profile = NightlyProfile.TUNING;
 
   @Option(names = "--files", description = "Files committed before the measurement.")
   private @Nullable Integer fileCount;
+
+  @Option(
+      names = "--imported-files",
+      description = "Generated objects to import, in tables of 200,000, for the cold listings.")
+  private @Nullable Long importedFileCount;
 
   @Option(
       names = "--sizes",
@@ -81,6 +99,12 @@ public class NightlyCommand extends ScenarioCommand {
   private @Nullable String killedProcessName;
 
   @Option(
+      names = "--pause-node",
+      paramLabel = "NAME",
+      description = "Pause this process in one more run at the last rate, before --kill-node.")
+  private @Nullable String pausedProcessName;
+
+  @Option(
       names = "--await-converged",
       description = "Finally wait until every tombstone is pruned, and check the bucket.")
   boolean awaitConverged;
@@ -99,7 +123,12 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Override
   boolean isFullSize() {
-    return getProfile() == NightlyProfile.FULL || getProfile() == NightlyProfile.ONE_MACHINE;
+    return getProfile() != NightlyProfile.TUNING && getProfile() != NightlyProfile.SMALL;
+  }
+
+  @Override
+  boolean isTlsEnabled() {
+    return super.isTlsEnabled() || getProfile() == NightlyProfile.PRODUCTION;
   }
 
   private NightlyProfile getProfile() {
@@ -115,13 +144,28 @@ public class NightlyCommand extends ScenarioCommand {
   Map<String, String> getClusterSettings() {
     return Map.of(
         SimulatorSettings.GENERATED_OBJECTS.key(),
-        Long.toString(JobParents.EXISTING_OBJECTS.objectCount()));
+        Long.toString(JobParents.EXISTING_OBJECTS.objectCount()),
+        SimulatorSettings.LATENCY.key(),
+        Units.formatDuration(getProfile().getStoreLatency()));
   }
 
   @Override
   Optional<String> findUsageError() {
-    if (generator.existingCluster && (awaitConverged || killedProcessName != null)) {
-      return Optional.of("--existing-cluster excludes --await-converged and --kill-node");
+    if (generator.existingCluster
+        && (awaitConverged
+            || killedProcessName != null
+            || pausedProcessName != null
+            || importedFileCount != null
+            || getProfile() == NightlyProfile.PRODUCTION)) {
+      return Optional.of(
+          "--existing-cluster excludes --await-converged, --kill-node, --pause-node,"
+              + " --imported-files and --profile production");
+    }
+    if (importedFileCount != null
+        && (importedFileCount < 0 || importedFileCount > ImportedTables.MAX_FILE_COUNT)) {
+      return Optional.of(
+          "--imported-files must be from 0 to %d, not %d"
+              .formatted(ImportedTables.MAX_FILE_COUNT, importedFileCount));
     }
     return directorySizes == null
             || Set.copyOf(directorySizes).size() == NightlyWorkload.SIZE_CLASS_COUNT
@@ -132,17 +176,26 @@ public class NightlyCommand extends ScenarioCommand {
   @Override
   void runScenario(ScenarioContext context) throws IOException {
     NightlyProfile defaults = getProfile();
+    // An unknown name fails here, before the preload.
+    Optional<ClusterProcess> paused =
+        Optional.ofNullable(pausedProcessName).map(context::getProcess);
+    Optional<ClusterProcess> killed =
+        Optional.ofNullable(killedProcessName).map(context::getProcess);
+    // The import waits one lag bound and then runs beside the preload.
+    var importedTables =
+        new ImportedTables(
+            context, requireNonNullElse(importedFileCount, defaults.getImportedFileCount()));
+    importedTables.startImport();
     ClientPool writers =
-        context.createClients(getShare(writerCount, defaults.writerCount), index -> false);
+        context.createClients(
+            getShare(writerCount, defaults.writerCount), index -> false, defaults.getCallPolicy());
     ClientPool readers =
         context.createClients(
-            getShare(readerCount, defaults.writerCount / 3), index -> !noClientCache);
+            getShare(readerCount, defaults.writerCount / 3),
+            index -> !noClientCache,
+            defaults.getCallPolicy());
     var workload =
-        new NightlyWorkload(
-            context,
-            writers,
-            readers,
-            requireNonNullElse(directorySizes, defaults.getDirectorySizes()));
+        new NightlyWorkload(context, writers, readers, importedTables, getDirectorySizes());
     String root = JobParents.getAuthoritativeRoot(generator);
     CommitProbe.Anomalies direct = CommitProbe.runOnStore(context);
     CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);
@@ -161,7 +214,25 @@ public class NightlyCommand extends ScenarioCommand {
       // So that the files which the measurement deletes are at their natural keys.
       context.waitForEmptyBacklog(root);
     }
-    NightlyMeasurement last = measureRates(context, workload);
+    importedTables.waitForImport();
+    NightlyMeasurement last =
+        measureRates(
+            context,
+            workload,
+            defaults == NightlyProfile.PRODUCTION
+                ? checkProductionSetup(context, importedTables, writers, readers)
+                : Map.of());
+    if (paused.isPresent()) {
+      measureFailover(context, last, "pause_", NodeFault.PAUSE, paused.get());
+      if (killed.isPresent()) {
+        context.putFigure(
+            "pause_return_listing_max_ms",
+            last.run(RECOVERY_TIME).getOrDefault("listing_max_ms", 0));
+      }
+    }
+    if (killed.isPresent()) {
+      measureFailover(context, last, "failover_", NodeFault.KILL, killed.get());
+    }
     measureFaults(context, last);
     if (awaitConverged) {
       workload.checkConvergence();
@@ -169,6 +240,57 @@ public class NightlyCommand extends ScenarioCommand {
           "pruned_tombstone_count", last.sumOverNodes(status -> status.getPrunedTombstoneCount()));
     }
     reportAnomalies(context, direct, guarded);
+  }
+
+  /** Options can shorten or lighten a run, which then does not meet the profile's conditions. */
+  private Map<String, Boolean> checkProductionSetup(
+      ScenarioContext context,
+      ImportedTables importedTables,
+      ClientPool writers,
+      ClientPool readers)
+      throws IOException {
+    NightlyProfile required = NightlyProfile.PRODUCTION;
+    Settings store = context.getProcesses(ProcessRole.STORE).get(0).getSettings();
+    Settings node = context.getIndexNode(0).getSettings();
+    long writtenCount = context.getCount(NightlyWorkload.PRELOADED_FILE_COUNT);
+    Map<String, Boolean> results = new LinkedHashMap<>();
+    results.put("tls", node.get(TlsSettings.CERTIFICATE).isPresent());
+    results.put(
+        "client_defaults",
+        Stream.of(writers, readers)
+            .allMatch(pool -> pool.getPolicy().equals(ClientPool.CallPolicy.CLIENT_DEFAULTS)));
+    results.put(
+        "store_latency",
+        store.get(SimulatorSettings.LATENCY).compareTo(required.getStoreLatency()) >= 0);
+    results.put(
+        "default_settings", context.getMaxLag().equals(required.lag) && !hasIndexOverrides());
+    results.put(
+        "index_size",
+        writtenCount >= required.fileCount
+            && writtenCount + importedTables.getFileCount()
+                >= required.fileCount + required.getImportedFileCount());
+    results.put(
+        "workload",
+        writers.getClientCount() >= required.writerCount
+            && readers.getClientCount() >= required.writerCount / 3
+            && getDirectorySizes().equals(required.getDirectorySizes()));
+    results.put(
+        "duration",
+        getWarmUpTime().compareTo(required.warmUp) >= 0
+            && getMeasuredTime().compareTo(required.duration) >= 0);
+    return results;
+  }
+
+  private List<Integer> getDirectorySizes() {
+    return requireNonNullElse(directorySizes, getProfile().getDirectorySizes());
+  }
+
+  private Duration getWarmUpTime() {
+    return requireNonNullElse(warmUp, getProfile().warmUp);
+  }
+
+  private Duration getMeasuredTime() {
+    return requireNonNullElse(duration, getProfile().duration);
   }
 
   private int getShare(@Nullable Integer total, int defaultTotal) {
@@ -184,7 +306,8 @@ public class NightlyCommand extends ScenarioCommand {
     figures.forEach((name, value) -> context.putFigure(prefix + name, value));
   }
 
-  private NightlyMeasurement measureRates(ScenarioContext context, NightlyWorkload workload)
+  private NightlyMeasurement measureRates(
+      ScenarioContext context, NightlyWorkload workload, Map<String, Boolean> setupResults)
       throws IOException {
     int defaultRate = getProfile().callsPerSecond;
     List<NightlyMeasurement> measurements =
@@ -202,37 +325,51 @@ public class NightlyCommand extends ScenarioCommand {
                             getShare(openRate, defaultRate),
                             getShare(mergedListingRate, defaultRate / 100))))
             .toList();
-    Duration warmUpTime = requireNonNullElse(warmUp, getProfile().warmUp);
+    Duration warmUpTime = getWarmUpTime();
     if (!warmUpTime.isZero()) {
       context.putFigure(
           "warm_up_backlog_count",
           measurements.get(0).run(warmUpTime).getOrDefault("backlog_count", 0));
     }
-    Duration measuredTime = requireNonNullElse(duration, getProfile().duration);
     for (int step = 0; step < measurements.size(); step++) {
       reportFigures(
           context,
           measurements.size() == 1 ? "" : "step_" + (step + 1) + "_",
-          measurements.get(step).run(measuredTime));
+          measureStep(context, measurements.get(step), setupResults));
     }
-    NightlyMeasurement last = measurements.get(measurements.size() - 1);
-    if (killedProcessName != null) {
-      measureFailover(context, last, context.getProcess(killedProcessName));
+    return measurements.get(measurements.size() - 1);
+  }
+
+  private Map<String, Number> measureStep(
+      ScenarioContext context, NightlyMeasurement measurement, Map<String, Boolean> setupResults)
+      throws IOException {
+    Map<String, Number> figures = measurement.run(getMeasuredTime());
+    var conditions = new NightlyConditions(figures);
+    if (getProfile() == NightlyProfile.PRODUCTION) {
+      conditions.checkProductionLoad(
+          measurement.rates().listings(), getMeasuredTime().toNanos() / 1e9);
     }
-    return last;
+    conditions.addResults(setupResults);
+    conditions.addFigures();
+    if (isFullSize()) {
+      context.logProgress("conditions not met: " + conditions.listFailures());
+    }
+    return figures;
   }
 
   private void measureFailover(
-      ScenarioContext context, NightlyMeasurement measurement, ClusterProcess process)
+      ScenarioContext context,
+      NightlyMeasurement measurement,
+      String prefix,
+      NodeFault fault,
+      ClusterProcess process)
       throws IOException {
-    context
-        .getScheduler()
-        .schedule(
-            Duration.ofSeconds(5),
-            () -> process.findHandle().ifPresent(ProcessHandle::destroyForcibly));
-    Map<String, Number> figures = measurement.run(Duration.ofSeconds(20));
+    CompletableFuture<Void> injection = fault.injectAfter(FAULT_DELAY, process);
+    Map<String, Number> figures = measurement.run(FAULT_RUN_DURATION);
+    injection.join();
     figures.keySet().removeIf(name -> !name.endsWith("_max_ms") && !name.startsWith("dropped"));
-    reportFigures(context, "failover_", figures);
+    reportFigures(context, prefix, figures);
+    process.resume();
     context.restartNode(process);
   }
 }

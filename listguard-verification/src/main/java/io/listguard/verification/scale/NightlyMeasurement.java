@@ -7,13 +7,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Runs the workload at fixed rates for a fixed time, and computes its figures. */
 record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rates rates) {
+  static final int COLD_LISTINGS_PER_SECOND = 20;
+  private static final int BACKLOG_SAMPLE_SECONDS = 10;
   private static final int CHANGES_PER_SECOND = 20 * NightlyWorkload.SIZE_CLASS_COUNT;
+
+  private static final Map<String, Integer> READS_PER_CALL =
+      Map.of("listing_pair", 2, "lookup", 1, "open", 1, "merged_listing", 1, "cold_listing", 1);
 
   /** An arrival is dropped if this many seconds of arrivals are in flight. */
   private static final int MAX_PENDING_SECONDS = 6;
@@ -22,51 +29,85 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
   record Rates(
       int listings, int lookups, int creates, int deletes, int opens, int mergedListings) {}
 
-  /** Returns the figures. {@code conditions_met} is 1 if latencies and rates were within limits. */
+  /** Returns the figures. */
   Map<String, Number> run(Duration duration) throws IOException {
     context.getBarrier().waitForAll();
     workload.latencies.takeInterval();
+    Optional<PeerTraffic> trafficBefore = context.readPeerTraffic();
+    var backlog = new BacklogTrend();
+    backlog.addSample(0, context.getInspector().countPendingItems());
     Map<String, Double> totalsBefore = readTotals();
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
     long retiredBefore = context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT);
     long retiredEarlyBefore = context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT);
     long startNanos = System.nanoTime();
     Map<String, OpenLoop> loops = startLoops();
-    context.waitUntil(
-        Units.formatDuration(duration) + " at " + rates.listings + " listings/s have passed",
-        () -> System.nanoTime() - startNanos > duration.toNanos());
+    sampleBacklog(backlog, startNanos, duration);
     loops.values().forEach(OpenLoop::stopArrivals);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     Map<String, Double> totals = readTotals();
+    Optional<PeerTraffic> traffic = context.readPeerTraffic();
 
     Map<String, Number> figures = new LinkedHashMap<>();
     long droppedCount = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT) - skippedBefore;
+    long readCount = 0;
     for (Map.Entry<String, OpenLoop> loop : loops.entrySet()) {
       OpenLoop.Result result = loop.getValue().stop();
       droppedCount += result.droppedCount();
+      readCount +=
+          READS_PER_CALL.getOrDefault(loop.getKey(), 0) * result.latencyMicros().getTotalCount();
       if (!loop.getKey().equals("listing_pair")) {
         figures.put(
             loop.getKey() + "s_per_second", result.latencyMicros().getTotalCount() / seconds);
+      }
+      // These two record their latencies by size class.
+      if (!loop.getKey().equals("listing_pair") && !loop.getKey().equals("cold_listing")) {
         figures.put(loop.getKey() + "_p99_ms", result.getP99Millis());
         figures.put(loop.getKey() + "_max_ms", result.latencyMicros().getMaxValue() / 1e3);
       }
     }
-    boolean latenciesMet = addListingFigures(figures, seconds);
+    addLatencyFigures(figures, seconds);
     totals.forEach(
         (name, total) ->
             figures.put(name, (total - totalsBefore.getOrDefault(name, 0.0)) / seconds));
-    figures.put("backlog_count", context.getInspector().countPendingItems());
+    if (traffic.isPresent() && trafficBefore.isPresent()) {
+      traffic.get().addFigures(figures, trafficBefore.get(), seconds, readCount);
+    }
+    long backlogCount = context.getInspector().countPendingItems();
+    backlog.addSample(seconds, backlogCount);
+    figures.put("backlog_count", backlogCount);
+    figures.put("backlog_slope_per_second", backlog.getSlopePerSecond());
+    figures.put("backlog_rise_percent", backlog.getRisePercent());
     figures.put(
         "backlog_age_seconds",
         getReconcilers().mapToLong(ReconcilerStatus::getBacklogAgeSeconds).max().orElse(0));
     figures.put("max_resident_gib", context.readPeakResidentGib());
     figures.put("dropped_call_count", droppedCount);
-    // A file that is deleted before its copy is cheaper, so at most a tenth may be.
-    boolean copiesMet =
-        9 * (context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT) - retiredEarlyBefore)
-            <= context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT) - retiredBefore;
-    figures.put("conditions_met", latenciesMet && copiesMet && droppedCount == 0 ? 1 : 0);
+    long naturalCount = context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT) - retiredBefore;
+    long otherCount = context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT) - retiredEarlyBefore;
+    figures.put(
+        "deleted_at_natural_key_percent",
+        otherCount == 0 ? 100 : 100.0 * naturalCount / (naturalCount + otherCount));
     return figures;
+  }
+
+  /** Returns when {@code duration} has passed. */
+  private void sampleBacklog(BacklogTrend backlog, long startNanos, Duration duration)
+      throws IOException {
+    var nextSampleSeconds = new AtomicLong(BACKLOG_SAMPLE_SECONDS);
+    context.waitUntil(
+        Units.formatDuration(duration) + " at " + rates.listings + " listings/s have passed",
+        () -> {
+          long elapsedNanos = System.nanoTime() - startNanos;
+          if (elapsedNanos > duration.toNanos()) {
+            return true;
+          }
+          if (elapsedNanos / 1e9 >= nextSampleSeconds.get()) {
+            backlog.addSample(elapsedNanos / 1e9, context.getInspector().countPendingItems());
+            nextSampleSeconds.addAndGet(BACKLOG_SAMPLE_SECONDS);
+          }
+          return false;
+        });
   }
 
   Map<String, OpenLoop> startLoops() {
@@ -91,6 +132,13 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
         "directory_change",
         startLoop(
             CHANGES_PER_SECOND, (number, scheduledNanos) -> workload.changeDirectory(number)));
+    if (workload.hasImportedTables()) {
+      loops.put(
+          "cold_listing",
+          startLoop(
+              COLD_LISTINGS_PER_SECOND,
+              (number, scheduledNanos) -> workload.listImportedDirectory(scheduledNanos)));
+    }
     return loops;
   }
 
@@ -99,21 +147,17 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
         context, callsPerSecond, (int) (callsPerSecond * MAX_PENDING_SECONDS) + 10, call);
   }
 
-  /** Returns whether p99 is at most 100 ms, or 500 ms for first listings of 100,000 files. */
-  private boolean addListingFigures(Map<String, Number> figures, double seconds) {
-    boolean met = true;
+  private void addLatencyFigures(Map<String, Number> figures, double seconds) {
     long listingCount = 0;
     long maxMicros = 0;
     for (Map.Entry<String, Histogram> entry : workload.latencies.takeInterval().entrySet()) {
       String name = entry.getKey();
-      double p99Millis = entry.getValue().getValueAtPercentile(99) / 1e3;
       figures.put(name + "_count", entry.getValue().getTotalCount());
       figures.put(name + "_p50_ms", entry.getValue().getValueAtPercentile(50) / 1e3);
-      figures.put(name + "_p99_ms", p99Millis);
-      if (name.contains("listing")) {
+      figures.put(name + "_p99_ms", entry.getValue().getValueAtPercentile(99) / 1e3);
+      if (name.contains("listing") && !name.startsWith(ImportedTables.LATENCY_PREFIX)) {
         listingCount += entry.getValue().getTotalCount();
         maxMicros = Math.max(maxMicros, entry.getValue().getMaxValue());
-        met &= p99Millis <= (name.equals("first_listing_100000") ? 500 : 100);
       } else {
         figures.put(name + "_max_ms", entry.getValue().getMaxValue() / 1e3);
       }
@@ -121,7 +165,6 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     figures.put("listing_max_ms", maxMicros / 1e3);
     figures.put("listings_per_second", listingCount / seconds);
     context.addCount(ScenarioContext.CHECKED_LISTING_COUNT, listingCount);
-    return met;
   }
 
   /** Returns growing totals, each under the name of its rate. */

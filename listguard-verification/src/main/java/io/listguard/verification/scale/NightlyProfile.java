@@ -8,6 +8,7 @@ import java.util.List;
 enum NightlyProfile {
   FULL(40_000_000, 90, 300, 600, 5000, 6000),
   ONE_MACHINE(5_000_000, 90, 300, 300, 5000, 6000),
+  PRODUCTION(5_000_000, 90, 300, 600, 5000, 6000),
   TUNING(1_000_000, 5, 30, 60, 5000, 6000),
   SMALL(8000, 5, 0, 30, 200, 60);
 
@@ -34,6 +35,21 @@ enum NightlyProfile {
     this.duration = Duration.ofSeconds(durationSeconds);
     this.callsPerSecond = callsPerSecond;
     this.writerCount = writerCount;
+  }
+
+  long getImportedFileCount() {
+    return this == PRODUCTION ? 35_000_000 : 0;
+  }
+
+  /** Returns the median, and the mean, of the store's delay. */
+  Duration getStoreLatency() {
+    return Duration.ofMillis(this == PRODUCTION ? 20 : 0);
+  }
+
+  ClientPool.CallPolicy getCallPolicy() {
+    return this == PRODUCTION
+        ? ClientPool.CallPolicy.CLIENT_DEFAULTS
+        : ClientPool.CallPolicy.RETRYING;
   }
 
   List<Integer> getDirectorySizes() {

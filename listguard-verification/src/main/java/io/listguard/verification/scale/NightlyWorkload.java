@@ -15,6 +15,7 @@ import java.util.function.LongPredicate;
 /** The calls of the nightly commit-and-list cycle. Each checks its answer. */
 final class NightlyWorkload {
   static final String SKIPPED_DELETE_COUNT = "skipped_delete_count";
+  static final String PRELOADED_FILE_COUNT = "preloaded_file_count";
 
   /** By size class, smallest first. */
   private static final double[] FILE_SHARES = {0.005, 0.045, 0.15, 0.3, 0.5};
@@ -34,6 +35,7 @@ final class NightlyWorkload {
   private final ScenarioContext context;
   private final ClientPool writers;
   private final ClientPool readers;
+  private final ImportedTables importedTables;
   private final JobParents parents;
   private final List<SizeClass> sizeClasses = new ArrayList<>();
 
@@ -41,10 +43,12 @@ final class NightlyWorkload {
       ScenarioContext context,
       ClientPool writers,
       ClientPool readers,
+      ImportedTables importedTables,
       List<Integer> directorySizes) {
     this.context = context;
     this.writers = writers;
     this.readers = readers;
+    this.importedTables = importedTables;
     parents = new JobParents(context.getGenerator());
     for (int size : directorySizes) {
       String changingPath =
@@ -74,7 +78,7 @@ final class NightlyWorkload {
               getPreloadConcurrency(writers),
               unused -> sizeClass.jobs.createNextFile());
       context.putFigure("preload_creates_per_second", rate);
-      context.addCount("preloaded_file_count", (jobCount + 1L) * sizeClass.fileCount);
+      context.addCount(PRELOADED_FILE_COUNT, (jobCount + 1L) * sizeClass.fileCount);
     }
   }
 
@@ -105,6 +109,14 @@ final class NightlyWorkload {
 
   CompletableFuture<Void> listMergedParent(int number) {
     return parents.checkMergedListing(readers, number);
+  }
+
+  boolean hasImportedTables() {
+    return importedTables.getFileCount() > 0;
+  }
+
+  CompletableFuture<Void> listImportedDirectory(long scheduledNanos) {
+    return importedTables.checkListing(readers.takeNextClient(), latencies, scheduledNanos);
   }
 
   /** Lists a directory from a client with no state for it, and again a second later. */

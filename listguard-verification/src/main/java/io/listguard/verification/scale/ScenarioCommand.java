@@ -60,6 +60,12 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Use TLS to and between the index nodes.")
   private boolean tlsEnabled;
 
+  @Option(names = "--peer-delay", description = "Added to each round trip between index nodes.")
+  private @Nullable Duration peerDelay;
+
+  @Option(names = "--base-port", description = "The first of the cluster's 200 ports.")
+  private @Nullable Integer basePort;
+
   @Mixin private ReportPrinter reportPrinter = new ReportPrinter();
 
   /** Returns the cluster settings that the scenario needs. {@code --set} overrides them. */
@@ -74,6 +80,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
   boolean isFullSize() {
     return full;
+  }
+
+  boolean isTlsEnabled() {
+    return tlsEnabled;
+  }
+
+  /** Returns whether {@code --set} changes a setting of the index. */
+  final boolean hasIndexOverrides() {
+    return settings.keySet().stream().anyMatch(key -> !key.startsWith("simulator."));
   }
 
   Duration getDefaultLag() {
@@ -109,7 +124,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
             message -> {
               throw new ParameterException(command.commandLine(), message);
             });
-    return getGenerator().existingCluster ? runAndReport(null) : runOnNewCluster();
+    return getGenerator().existingCluster ? runAndReport(null, null) : runOnNewCluster();
   }
 
   private int runOnNewCluster() throws IOException, InterruptedException {
@@ -123,7 +138,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
         LocalCluster.builder(outputDirectory)
             .setGatewayCount(0)
             .setMaxLag(getLag())
-            .setTlsEnabled(tlsEnabled);
+            .setTlsEnabled(isTlsEnabled());
+    if (basePort != null) {
+      builder.setBasePort(basePort);
+    }
     if (isFullSize()) {
       builder
           .addJvmOptions(ProcessRole.INDEX, FULL_SIZE_JVM_OPTIONS)
@@ -136,9 +154,14 @@ abstract class ScenarioCommand implements Callable<Integer> {
     builder.setStoreNodeCount(1);
 
     int exitStatus;
-    try (LocalCluster cluster = builder.start()) {
+    try (DelayProxy peerProxy = peerDelay == null ? null : new DelayProxy(peerDelay);
+        LocalCluster cluster = builder.create()) {
+      if (peerProxy != null) {
+        peerProxy.routePeers(cluster.getProcesses(ProcessRole.INDEX));
+      }
+      cluster.start();
       command.commandLine().getErr().println("Started a cluster in " + outputDirectory);
-      exitStatus = runAndReport(cluster);
+      exitStatus = runAndReport(cluster, peerProxy);
     }
 
     if (exitStatus == 0 && directory == null) {
@@ -151,11 +174,12 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
   }
 
-  private int runAndReport(@Nullable LocalCluster cluster)
+  private int runAndReport(@Nullable LocalCluster cluster, @Nullable DelayProxy peerProxy)
       throws IOException, InterruptedException {
     Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     PrintWriter progress = command.commandLine().getErr();
-    try (var context = new ScenarioContext(cluster, getGenerator(), getLag(), timeout, progress)) {
+    try (var context =
+        new ScenarioContext(cluster, peerProxy, getGenerator(), getLag(), timeout, progress)) {
       Optional<Violation> violation = findViolation(context);
       if (violation.isPresent()) {
         context.logProgress("VIOLATION " + violation.get());
@@ -172,10 +196,13 @@ abstract class ScenarioCommand implements Callable<Integer> {
             || directory != null
             || !settings.isEmpty()
             || !indexJvmOptions.isEmpty()
+            || peerDelay != null
+            || basePort != null
             || tlsEnabled;
     return getGenerator().existingCluster && configuresCluster
         ? Optional.of(
-            "--existing-cluster excludes --max-lag, --directory, --set, --tls and --index-jvm-option")
+            "--existing-cluster excludes --max-lag, --directory, --set, --tls, --peer-delay,"
+                + " --base-port and --index-jvm-option")
         : Optional.empty();
   }
 

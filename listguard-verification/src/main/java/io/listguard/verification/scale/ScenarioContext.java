@@ -74,6 +74,7 @@ final class ScenarioContext implements Closeable {
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final @Nullable LocalCluster cluster;
+  private final @Nullable DelayProxy peerProxy;
   private final LoadGenerator generator;
   private final GeneratorBarrier barrier;
   private final Map<String, String> environment;
@@ -86,12 +87,14 @@ final class ScenarioContext implements Closeable {
   /** {@code cluster} is null for an existing cluster, whose processes cannot be controlled. */
   ScenarioContext(
       @Nullable LocalCluster cluster,
+      @Nullable DelayProxy peerProxy,
       LoadGenerator generator,
       Duration maxLag,
       Duration waitTimeout,
       PrintWriter progress)
       throws IOException {
     this.cluster = cluster;
+    this.peerProxy = peerProxy;
     this.maxLag = maxLag;
     this.waitTimeout = waitTimeout;
     this.progress = progress;
@@ -123,10 +126,18 @@ final class ScenarioContext implements Closeable {
     return cluster == null ? List.of() : cluster.getProcesses();
   }
 
-  /** Returns the CPU time of this process, as {@code client}, and of each role's processes. */
+  List<ClusterProcess> getProcesses(ProcessRole role) {
+    return cluster == null ? List.of() : cluster.getProcesses(role);
+  }
+
+  /** Returns the CPU time of each role's processes, and of this one as client and proxy. */
   Map<String, Double> getCpuSeconds() throws ListGuardException {
     Map<String, Double> totals = new LinkedHashMap<>();
-    totals.put("client", getCpuSeconds(ProcessHandle.current()));
+    double proxySeconds = peerProxy == null ? 0 : peerProxy.getCpuSeconds();
+    totals.put("client", getCpuSeconds(ProcessHandle.current()) - proxySeconds);
+    if (peerProxy != null) {
+      totals.put("proxy", proxySeconds);
+    }
     if (cluster == null) {
       totals.put("index", readIndexResources(ResourceUsage::getCpuMillis).getSum() / 1e3);
     }
@@ -152,6 +163,12 @@ final class ScenarioContext implements Closeable {
 
   double readPeakResidentGib() throws ListGuardException {
     return readIndexResources(ResourceUsage::getPeakResidentBytes).getMax() / (double) (1 << 30);
+  }
+
+  /** The result is empty for an existing cluster, and while a node does not answer. */
+  Optional<PeerTraffic> readPeerTraffic() {
+    return PeerTraffic.readMetrics(
+        getProcesses(ProcessRole.INDEX), environment.getOrDefault("LISTGUARD_TOKEN", ""));
   }
 
   ClusterProcess getProcess(String name) {
@@ -196,12 +213,17 @@ final class ScenarioContext implements Closeable {
   }
 
   ClientPool createClients(int clientCount, IntPredicate cachesListings) {
+    return createClients(clientCount, cachesListings, ClientPool.CallPolicy.RETRYING);
+  }
+
+  ClientPool createClients(
+      int clientCount, IntPredicate cachesListings, ClientPool.CallPolicy policy) {
     List<ListGuardClient> clients = new ArrayList<>();
     List<String> endpoints =
         new ArrayList<>(
             Splitter.on(',').splitToList(environment.getOrDefault("LISTGUARD_ENDPOINTS", "")));
     for (int i = 0; i < clientCount; i++) {
-      ClientBuilder builder = createClientBuilder();
+      ClientBuilder builder = createClientBuilder().timeout(policy.timeout());
       if (clientCount > 1000) {
         // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
         Collections.rotate(endpoints, 1);
@@ -209,7 +231,8 @@ final class ScenarioContext implements Closeable {
       }
       clients.add((cachesListings.test(i) ? builder : builder.listingCacheSize(0)).build());
     }
-    var pool = new ClientPool(clients, scheduler, () -> incrementCount("retryable_refusal_count"));
+    var pool =
+        new ClientPool(clients, policy, scheduler, () -> incrementCount("retryable_refusal_count"));
     resources.register(pool);
     // Opens the connections, so that no measured call includes a handshake.
     runCalls(clientCount, 64, unused -> pool.call(client -> client.existsAsync("/")));

@@ -117,6 +117,26 @@ class ScaleScenariosIT {
   }
 
   @Test
+  void shortProductionRunNamesItsUnmetConditions() {
+    String arguments =
+        "nightly --profile=production --max-lag=1s --files=100 --imported-files=1"
+            + " --sizes=2,4,6,8,10 --writers=6 --readers=2 --listing-rate=50 --create-rate=20"
+            + " --delete-rate=10 --open-rate=20 --merged-listing-rate=2 --warm-up=0s --duration=3s"
+            + " --peer-delay=2ms --set=cluster.partitions=2 --no-preload-wait";
+    runCommand(new BenchCommand(), arguments.split(" "))
+        .assertPassed(
+            "imported_file_count 200000",
+            "cold_listing_10_p99_ms",
+            "peer_messages_per_second",
+            "proxy_cpu_cores",
+            "condition_tls_met 1",
+            "condition_store_latency_met 1",
+            "condition_index_size_met 0",
+            "condition_rates_met 0",
+            "conditions_met 0");
+  }
+
+  @Test
   void generatorsShareExistingCluster() throws IOException {
     ClusterBuilder builder =
         LocalCluster.builder(directory.resolve("cluster"))

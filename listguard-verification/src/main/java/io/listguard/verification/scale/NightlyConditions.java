@@ -1,0 +1,88 @@
+package io.listguard.verification.scale;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Judges the figures of one measurement. docs/benchmarks.md lists the conditions. */
+final class NightlyConditions {
+  private static final Pattern LISTING_P99 =
+      Pattern.compile("(first|repeated|cold)_listing_(\\d+)_p99_ms");
+  private static final double MAX_BACKLOG_RISE_PERCENT = 3;
+
+  private final Map<String, Number> figures;
+  private final Map<String, Boolean> results = new LinkedHashMap<>();
+
+  /** Checks the conditions of every profile. */
+  NightlyConditions(Map<String, Number> figures) {
+    this.figures = figures;
+    results.put("listing_latency", areListingsWithinLimits("first", "repeated"));
+    results.put("no_dropped_calls", getFigure("dropped_call_count") == 0);
+    // A file that is deleted before its copy is cheaper, so at most a tenth may be.
+    results.put("natural_keys", getFigure("deleted_at_natural_key_percent") >= 90);
+  }
+
+  /** Checks the further measured conditions of {@code production}. */
+  void checkProductionLoad(int listingRate, double seconds) {
+    results.put("cold_listing_latency", areListingsWithinLimits("cold"));
+    results.put("lookup_latency", getFigure("lookup_p99_ms") <= 100);
+    results.put("commit_latency", getFigure("authoritative_commit_p99_ms") <= 100);
+    results.put("create_latency", getFigure("create_p99_ms") <= 250);
+    results.put("merged_listing_latency", getFigure("merged_listing_p99_ms") <= 250);
+    int rate = NightlyProfile.PRODUCTION.callsPerSecond;
+    results.put(
+        "rates",
+        isRateAchieved("listings", listingRate / 2.0, 2, seconds)
+            && isRateAchieved("lookups", 2.0 * listingRate, 1, seconds)
+            && isRateAchieved("creates", rate, 1, seconds)
+            && isRateAchieved("deletes", rate, 1, seconds)
+            && isRateAchieved("opens", rate, 1, seconds)
+            && isRateAchieved("merged_listings", rate / 100.0, 1, seconds)
+            && isRateAchieved(
+                "cold_listings", NightlyMeasurement.COLD_LISTINGS_PER_SECOND, 1, seconds));
+    results.put("level_backlog", getFigure("backlog_rise_percent") <= MAX_BACKLOG_RISE_PERCENT);
+  }
+
+  void addResults(Map<String, Boolean> furtherResults) {
+    results.putAll(furtherResults);
+  }
+
+  List<String> listFailures() {
+    return results.entrySet().stream()
+        .filter(result -> !result.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Adds one figure for each condition, and {@code conditions_met}. */
+  void addFigures() {
+    results.forEach((name, met) -> figures.put("condition_" + name + "_met", met ? 1 : 0));
+    figures.put("conditions_met", listFailures().isEmpty() ? 1 : 0);
+  }
+
+  /** A missing figure is NaN, which fails every comparison. */
+  private double getFigure(String name) {
+    return figures.getOrDefault(name, Double.NaN).doubleValue();
+  }
+
+  private boolean areListingsWithinLimits(String... kinds) {
+    return figures.keySet().stream()
+        .map(LISTING_P99::matcher)
+        .filter(name -> name.matches() && List.of(kinds).contains(name.group(1)))
+        .allMatch(name -> getFigure(name.group()) <= getLimitMillis(name));
+  }
+
+  private static int getLimitMillis(Matcher name) {
+    return !name.group(1).equals("repeated") && name.group(2).equals("100000") ? 500 : 100;
+  }
+
+  /** Allows 1%, and four standard deviations of the number of Poisson arrivals. */
+  private boolean isRateAchieved(
+      String name, double arrivalsPerSecond, int callsPerArrival, double seconds) {
+    double expectedCount = arrivalsPerSecond * seconds;
+    return getFigure(name + "_per_second") * seconds / callsPerArrival
+        >= 0.99 * expectedCount - 4 * Math.sqrt(expectedCount);
+  }
+}
