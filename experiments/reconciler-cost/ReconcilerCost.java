@@ -120,7 +120,8 @@ public final class ReconcilerCost {
                   var boundPath = NamespacePath.parse(path + name);
                   String key =
                       lease.getKeyPrefix()
-                          + StagingKeySuffix.createSuffix(FIXTURE.world.getRandom(), boundPath);
+                          + StagingKeySuffix.createSuffix(FIXTURE.world.getRandom(), boundPath)
+                          + StagingKeySuffix.formatDirectoryId(parent.getDirectoryId());
                   store.putObject(key, ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null);
                   var file = FileEntry.newBuilder().setObjectKey(key).setLength(1).setEtag(ETAG);
                   request.getCreateFileBuilder().setTarget(target).setFile(file);

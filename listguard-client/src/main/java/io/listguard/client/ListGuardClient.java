@@ -53,7 +53,7 @@ public final class ListGuardClient implements AutoCloseable {
     this.partSize = partSize;
     namespace = new NamespaceClient(sender);
     listings = new ListingClient(sender, listingCacheBytes);
-    creator = new FileCreator(namespace, new UploadLeases(sender), store);
+    creator = new FileCreator(namespace, new UploadLeases(sender, namespace), store);
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
   }
 

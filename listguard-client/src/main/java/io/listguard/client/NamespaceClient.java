@@ -63,6 +63,13 @@ final class NamespaceClient {
     return resolve(path, createMissing, sender.createDeadline());
   }
 
+  /** Returns the directory that the parent of {@code path} leads to, or has recently led to. */
+  CompletableFuture<ResolvedDirectory> resolveParent(NamespacePath path) {
+    return resolveThroughCache(
+            List.of(path.getParent()), /* createMissing= */ false, sender.createDeadline())
+        .thenApply(resolved -> resolved.get(0));
+  }
+
   /** Resolves the parent of {@code path}, and fails if a file cannot be committed there now. */
   CompletableFuture<ResolvedDirectory> resolveParentIfWritable(
       NamespacePath path, CreateOptions options) {

@@ -5,6 +5,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.StagingKeySuffix;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.UploadLease;
@@ -23,18 +24,31 @@ final class UploadLeases {
   private static final Logger LOG = LoggerFactory.getLogger(UploadLeases.class);
 
   private final RequestSender sender;
+  private final NamespaceClient namespace;
   private final Scheduler scheduler;
   private @Nullable CompletableFuture<UploadLease> currentLease;
   private long requestedNanos;
 
-  UploadLeases(RequestSender sender) {
+  UploadLeases(RequestSender sender, NamespaceClient namespace) {
+    this.namespace = namespace;
     this.sender = sender;
     this.scheduler = sender.getScheduler();
   }
 
   /** Returns a new key for {@code path}, and renews its lease until {@code upload} completes. */
   CompletableFuture<String> allocateKey(NamespacePath path, CompletableFuture<?> upload) {
-    return createKey(getLease(), path, upload);
+    return createKey(getLease(), path, upload).thenCombine(findBinding(path), String::concat);
+  }
+
+  /** A key for a directory that does not exist yet stays unbound, and is slower to commit. */
+  private CompletableFuture<String> findBinding(NamespacePath path) {
+    return Calls.recover(
+        namespace
+            .resolveParent(path)
+            .thenApply(
+                parent -> StagingKeySuffix.formatDirectoryId(parent.handle().getDirectoryId())),
+        ErrorCode.NOT_FOUND,
+        () -> CompletableFuture.completedFuture(""));
   }
 
   /** Returns a key for any one path. Its commit updates its lease's row, so it shares no lease. */

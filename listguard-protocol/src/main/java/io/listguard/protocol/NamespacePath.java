@@ -4,7 +4,9 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
 import io.listguard.protocol.wire.ErrorCode;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A valid absolute path. Names are compared exactly, without case folding or Unicode normalization.
@@ -43,6 +45,11 @@ public final class NamespacePath {
       checkName(path, names.get(i), i);
     }
     return new NamespacePath(names);
+  }
+
+  /** Returns the hash that selects the shard of {@code name}. It is part of the disk format. */
+  public static int hashName(String name) {
+    return Hashing.murmur3_32_fixed().hashString(name, StandardCharsets.UTF_8).asInt();
   }
 
   /** Returns whether {@code name} can be a path component below the top level. */

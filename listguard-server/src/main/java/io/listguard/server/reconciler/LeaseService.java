@@ -4,24 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.base.Ascii;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.reconciler.proto.Lease;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 
 /**
  * Issues upload leases and checks the staging keys that clients commit.
@@ -29,20 +26,19 @@ import java.util.function.Consumer;
  * <p>Invariant: no staging key is committed after its lease row is deleted. A lease id is a
  * directory id that no directory has, so the revocation is announced as a move and the commit's
  * path check covers it, with no read on the path of a create.
- *
- * <p>A staging key is committed to one path only. A key that is bound to a path needs no read for
- * that. Any other is recorded in its lease's row by its commit, and so is committed only once.
  */
 final class LeaseService {
   private static final int MAX_CACHED_LEASES = 100_000;
-  private static final int MAX_UNBOUND_KEYS_PER_LEASE = 10_000;
 
-  private record CachedLease(String principal, long readTimestamp) {}
+  private record CachedLease(StoredRow row, Lease lease, long readTimestamp) {}
 
   private final Scheduler scheduler;
   private final Index index;
   private final Duration duration;
   private final StagingKeys stagingKeys;
+  private final StagingCommits commits;
+  private final Cache<Long, Boolean> revokedLeases =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_LEASES).executor(Runnable::run).build();
   private final Cache<Long, CachedLease> cache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_LEASES).executor(Runnable::run).build();
 
@@ -51,6 +47,7 @@ final class LeaseService {
     this.index = index;
     this.duration = config.leaseDuration();
     this.stagingKeys = new StagingKeys(config.incarnation());
+    this.commits = new StagingCommits(index);
   }
 
   /** Renews the lease {@code leaseId}, or issues one if that is 0. */
@@ -63,7 +60,11 @@ final class LeaseService {
               long expiry = timestamp + duration.toNanos();
               if (leaseId == 0) {
                 var lease =
-                    Lease.newBuilder().setPrincipal(principal).setExpiryTimestamp(expiry).build();
+                    Lease.newBuilder()
+                        .setPrincipal(principal)
+                        .setIssueTimestamp(timestamp)
+                        .setExpiryTimestamp(expiry)
+                        .build();
                 return index
                     .allocateNumbers(1)
                     .thenApply(this::createLeaseId)
@@ -73,15 +74,16 @@ final class LeaseService {
                           return commitLease(transaction, id);
                         });
               }
-              return requireLease(transaction, leaseId, principal, timestamp)
+              return requireLease(transaction, leaseId, principal, timestamp, this::readLease)
                   .thenCompose(
-                      unused ->
-                          updateLease(
-                              transaction,
-                              leaseId,
-                              timestamp,
-                              lease -> lease.setExpiryTimestamp(expiry)))
-                  .thenCompose(unused -> commitLease(transaction, leaseId));
+                      found -> {
+                        found
+                            .row()
+                            .replace(
+                                transaction,
+                                found.lease().toBuilder().setExpiryTimestamp(expiry).build());
+                        return commitLease(transaction, leaseId);
+                      });
             });
   }
 
@@ -112,53 +114,23 @@ final class LeaseService {
     long leaseId =
         stagingKeys
             .parseLeaseId(objectKey)
-            .orElseThrow(() -> createKeyError(objectKey, "is not a staging key of this cluster"));
-    if (StagingKeySuffix.isBound(objectKey)
-        && !StagingKeySuffix.isBoundTo(objectKey, position.toPath())) {
-      throw createKeyError(objectKey, "is bound to a path other than " + position.toPath());
-    }
-    var owned =
-        new RowAddress(
-            transaction.getPartition(position.toSlotKey()), Schema.getOwnedKey(objectKey));
-    owned.requireAbsent(transaction);
-    owned.putEmpty(transaction);
-    CompletableFuture<Void> checked = requireLease(transaction, leaseId, principal, timestamp);
-    if (StagingKeySuffix.isBound(objectKey)) {
-      return checked;
-    }
-    return checked.thenCompose(
-        unused ->
-            updateLease(
-                transaction, leaseId, timestamp, lease -> addCommittedKey(lease, objectKey)));
-  }
-
-  private static void addCommittedKey(Lease.Builder lease, String objectKey) {
-    long randomPart = StagingKeySuffix.parseRandomPart(objectKey);
-    if (lease.getCommittedKeysList().contains(randomPart)) {
-      throw createKeyError(objectKey, "has already been committed");
-    }
-    if (lease.getCommittedKeysCount() >= MAX_UNBOUND_KEYS_PER_LEASE) {
-      throw createKeyError(
-          objectKey,
-          "exceeds the limit of "
-              + MAX_UNBOUND_KEYS_PER_LEASE
-              + " keys without a path hash per lease");
-    }
-    lease.addCommittedKeys(randomPart);
-  }
-
-  private CompletableFuture<Void> updateLease(
-      Transaction transaction, long leaseId, long timestamp, Consumer<Lease.Builder> update) {
-    RowAddress address = Schema.locateById(Table.UPLOAD_LEASE, leaseId);
-    return index
-        .getRow(address.partition(), address.key(), timestamp)
-        .thenAccept(
-            value -> {
-              var row = new StoredRow(address, value.orElseThrow(() -> createExpiryError(leaseId)));
-              Lease.Builder lease = row.parse(Lease.parser()).toBuilder();
-              update.accept(lease);
-              row.replace(transaction, lease.build());
-            });
+            .orElseThrow(
+                () ->
+                    StagingCommits.createKeyError(
+                        objectKey, "is not a staging key of this cluster"));
+    // A renewal changes the row without a move, so a commit that rewrites the row cannot use the
+    // cache.
+    boolean cacheable = StagingCommits.isUnlisted(position.toSlotKey(), objectKey);
+    return requireLease(
+            transaction,
+            leaseId,
+            principal,
+            timestamp,
+            cacheable ? this::findLease : this::readLease)
+        .thenCompose(
+            found ->
+                commits.recordCommit(
+                    transaction, position.toSlotKey(), objectKey, found.row(), found.lease()));
   }
 
   private static RequestException createExpiryError(long leaseId) {
@@ -166,39 +138,55 @@ final class LeaseService {
         ErrorCode.LEASE_EXPIRED, "Upload lease " + leaseId + " has expired; write the file again");
   }
 
-  private static RequestException createKeyError(String objectKey, String reason) {
-    return new RequestException(
-        ErrorCode.PERMISSION_DENIED,
-        "object_key '" + Ascii.truncate(objectKey, 200, "...") + "' " + reason);
-  }
-
-  private CompletableFuture<Void> requireLease(
-      Transaction transaction, long leaseId, String principal, long timestamp) {
+  private CompletableFuture<CachedLease> requireLease(
+      Transaction transaction,
+      long leaseId,
+      String principal,
+      long timestamp,
+      BiFunction<Long, Long, CompletableFuture<Optional<CachedLease>>> reader) {
     transaction.requireUnmoved(List.of(leaseId), timestamp);
-    return findLease(leaseId, timestamp)
-        .thenAccept(
-            lease -> {
-              if (lease.isEmpty()) {
-                throw createExpiryError(leaseId);
-              }
-              if (!lease.get().principal().equals(principal)) {
+    return reader
+        .apply(leaseId, timestamp)
+        .thenApply(
+            found -> {
+              CachedLease cached = found.orElseThrow(() -> createExpiryError(leaseId));
+              if (!cached.lease().getPrincipal().equals(principal)) {
                 throw new RequestException(
                     ErrorCode.PERMISSION_DENIED,
                     "Upload lease " + leaseId + " belongs to another token");
               }
+              return cached;
             });
   }
 
   /** Returns whether the lease, which was issued before {@code timestamp}, is revoked for good. */
   CompletableFuture<Boolean> isRevoked(long leaseId, long timestamp) {
+    if (revokedLeases.getIfPresent(leaseId) != null) {
+      return completedFuture(true);
+    }
     return findLease(leaseId, timestamp).thenApply(Optional::isEmpty);
+  }
+
+  /** As {@link #isRevoked}, for a lease that is known to have been issued. Keeps the answer. */
+  CompletableFuture<Boolean> hasEnded(long leaseId, long timestamp) {
+    return isRevoked(leaseId, timestamp)
+        .thenApply(
+            revoked -> {
+              if (revoked) {
+                revokedLeases.put(leaseId, true);
+              }
+              return revoked;
+            });
   }
 
   private CompletableFuture<Optional<CachedLease>> findLease(long leaseId, long timestamp) {
     CachedLease cached = cache.getIfPresent(leaseId);
-    if (cached != null && index.isUnmoved(leaseId, cached.readTimestamp())) {
-      return completedFuture(Optional.of(cached));
-    }
+    return cached != null && index.isUnmoved(leaseId, cached.readTimestamp())
+        ? completedFuture(Optional.of(cached))
+        : readLease(leaseId, timestamp);
+  }
+
+  private CompletableFuture<Optional<CachedLease>> readLease(long leaseId, long timestamp) {
     RowAddress address = Schema.locateById(Table.UPLOAD_LEASE, leaseId);
     if (address.partition() >= index.getPartitionCount()) {
       return completedFuture(Optional.empty());
@@ -206,12 +194,11 @@ final class LeaseService {
     return index
         .getRow(address.partition(), address.key(), timestamp)
         .thenApply(
-            row -> {
+            value -> {
               Optional<CachedLease> lease =
-                  row.map(
-                      value ->
-                          new CachedLease(
-                              Rows.parse(Lease.parser(), value).getPrincipal(), timestamp));
+                  value
+                      .map(bytes -> new StoredRow(address, bytes))
+                      .map(row -> new CachedLease(row, row.parse(Lease.parser()), timestamp));
               lease.ifPresent(found -> cache.put(leaseId, found));
               return lease;
             });

@@ -13,19 +13,23 @@ import io.listguard.objectstore.ObjectSummary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Deletes staging objects. Their keys are never reused, so no claim and no deadline is needed.
  *
- * <p>Invariant: a committed staging object has an ownership row until its delete was acknowledged.
- * An object counts as abandoned only if its lease is found revoked, which rules out a later commit,
- * and then no partition has such a row. Neither fact depends on the lag bound.
+ * <p>Invariant: a committed staging object has an ownership row until its delete was acknowledged,
+ * and until {@link StagingCommits} no longer needs that row. An object counts as abandoned only if
+ * its lease is found revoked, which rules out a later commit, and then no partition has such a row.
+ * Neither fact depends on the lag bound.
  */
 record StagingCollector(
     ReconcilerContext context, LeaseService leases, ObjectWriter writer, StagingKeys stagingKeys) {
@@ -59,35 +63,63 @@ record StagingCollector(
           .keySet()
           .forEach(key -> likelyPartitions.put(key, release.row().address().partition()));
     }
-    List<String> keys = List.copyOf(likelyPartitions.keySet());
-    return writer
-        .deleteObjects(keys)
+    return findDeletable(likelyPartitions.keySet())
+        .thenCompose(this::deleteObjects)
         .thenComposeAsync(
-            failures ->
+            deletedKeys ->
                 context
                     .rows()
                     .findOwnershipRows(
-                        keys, Function.identity(), key -> requireNonNull(likelyPartitions.get(key)))
+                        List.copyOf(deletedKeys),
+                        Function.identity(),
+                        key -> requireNonNull(likelyPartitions.get(key)))
                     .thenCompose(
                         owners -> {
                           var changes = new ChangeBatch(context.index());
                           releases.forEach(
-                              release -> endRelease(release, failures.keySet(), owners, changes));
+                              release -> endRelease(release, deletedKeys, owners, changes));
                           return changes.commit();
                         }),
             context.scheduler());
   }
 
-  /** The objects in {@code failedKeys} stay released. */
+  private CompletableFuture<List<String>> findDeletable(Set<String> keys) {
+    Map<Boolean, List<String>> byNeed =
+        keys.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    key ->
+                        stagingKeys.parseLeaseId(key).isPresent()
+                            && StagingCommits.needsOwnershipRow(key)));
+    return findRevoked(requireNonNull(byNeed.get(true)), leases::hasEnded)
+        .thenApply(
+            revoked ->
+                Stream.concat(revoked.stream(), requireNonNull(byNeed.get(false)).stream())
+                    .toList());
+  }
+
+  /** Returns the keys that were deleted. */
+  private CompletableFuture<Set<String>> deleteObjects(List<String> keys) {
+    return keys.isEmpty()
+        ? completedFuture(Set.of())
+        : writer
+            .deleteObjects(keys)
+            .thenApply(
+                failures ->
+                    Sets.difference(new LinkedHashSet<>(keys), failures.keySet()).immutableCopy());
+  }
+
+  /** The other objects of {@code release} are released again, for a later attempt. */
   private void endRelease(
-      Release release, Set<String> failedKeys, Map<String, StoredRow> owners, ChangeBatch changes) {
-    Set<String> deletedKeys = Sets.difference(release.etags().keySet(), failedKeys).immutableCopy();
-    if (deletedKeys.isEmpty()) {
-      return;
-    }
+      Release release,
+      Set<String> allDeletedKeys,
+      Map<String, StoredRow> owners,
+      ChangeBatch changes) {
+    Set<String> deletedKeys =
+        Sets.intersection(release.etags().keySet(), allDeletedKeys).immutableCopy();
     changes.add(
         release.row().address().partition(),
-        deletedKeys.size(),
+        release.etags().size(),
         transaction -> {
           release.row().delete(transaction);
           deletedKeys.stream()
@@ -99,7 +131,7 @@ record StagingCollector(
                 .releaseObjects(
                     transaction,
                     release.row().address().partition(),
-                    Maps.filterKeys(release.etags(), failedKeys::contains));
+                    Maps.filterKeys(release.etags(), key -> !deletedKeys.contains(key)));
           }
         },
         () ->
@@ -115,7 +147,7 @@ record StagingCollector(
         .listObjects(
             StagingKeys.PREFIX,
             objects ->
-                findRevoked(Lists.transform(objects, ObjectSummary::key))
+                findRevoked(Lists.transform(objects, ObjectSummary::key), leases::isRevoked)
                     .thenCompose(this::deleteUnowned)
                     .thenCompose(unused -> paceSweep(objects.size()))
                     .thenApply(unused -> true))
@@ -124,7 +156,7 @@ record StagingCollector(
                 writer.abortUploads(
                     StagingKeys.PREFIX,
                     pending ->
-                        findRevoked(List.of(pending.upload().key()))
+                        findRevoked(List.of(pending.upload().key()), leases::isRevoked)
                             .thenApply(keys -> !keys.isEmpty())));
   }
 
@@ -141,7 +173,8 @@ record StagingCollector(
   }
 
   /** Returns those of the sorted {@code keys} whose lease is revoked, in the same order. */
-  private CompletableFuture<List<String>> findRevoked(List<String> keys) {
+  private CompletableFuture<List<String>> findRevoked(
+      List<String> keys, BiFunction<Long, Long, CompletableFuture<Boolean>> isRevoked) {
     Map<Long, List<String>> keysByLease = new LinkedHashMap<>();
     for (String key : keys) {
       stagingKeys
@@ -158,8 +191,8 @@ record StagingCollector(
                 Futures.mapAll(
                     keysByLease.entrySet(),
                     lease ->
-                        leases
-                            .isRevoked(lease.getKey(), timestamp)
+                        isRevoked
+                            .apply(lease.getKey(), timestamp)
                             .thenApply(revoked -> revoked ? lease.getValue() : List.<String>of())))
         .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
   }
@@ -180,10 +213,6 @@ record StagingCollector(
               page.forEach(row -> unowned.remove(row.address().key()));
               return completedFuture(true);
             })
-        .thenCompose(
-            unused ->
-                unowned.isEmpty()
-                    ? completedFuture(null)
-                    : writer.deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
+        .thenCompose(unused -> deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
   }
 }

@@ -1,7 +1,7 @@
 package io.listguard.server.transaction;
 
 import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
+import io.listguard.protocol.NamespacePath;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +25,7 @@ public record Layout(long directoryId, int shardCount, long epoch, int partition
     if (shardCount == 1) {
       return getShardPartition(0);
     }
-    int hash = Hashing.murmur3_32_fixed().hashString(name, StandardCharsets.UTF_8).asInt();
+    int hash = NamespacePath.hashName(name);
     return getShardPartition(Math.floorMod(hash, shardCount));
   }
 

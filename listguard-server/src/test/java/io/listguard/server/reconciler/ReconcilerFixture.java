@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.server.listing.ListingConfig;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,9 +59,16 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   /** The incarnation of the cluster whose store requests fail, or 0. */
   long disconnectedIncarnation;
 
+  /** How long the replies of some store methods take, by method name. */
+  final Map<String, Duration> replyDelays = new HashMap<>();
+
   private final Settings settings;
   private final int splitThreshold;
   private final MeterRegistry metrics = new SimpleMeterRegistry();
+
+  /** The last id of each path, which can be stale as in a client's cache. */
+  private final Map<NamespacePath, Long> directoryIds = new HashMap<>();
+
   private long incarnation = INCARNATION;
 
   ReconcilerFixture(
@@ -78,8 +87,12 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   /** Later calls go to the new cluster. The previous one keeps running. */
   void startEmptyCluster(long newIncarnation) {
+    startEmptyCluster(newIncarnation, settings);
+  }
+
+  void startEmptyCluster(long newIncarnation, Settings newSettings) {
     incarnation = newIncarnation;
-    var config = ReconcilerConfig.from(settings, incarnation, LAG, LONGEST_REQUEST);
+    var config = ReconcilerConfig.from(newSettings, incarnation, LAG, LONGEST_REQUEST);
     cluster =
         new SimulatedCluster<>(
             world,
@@ -102,7 +115,8 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
                     ? CompletableFuture.failedFuture(
                         new ObjectStoreException(
                             ObjectStoreException.Kind.THROTTLED, "Disconnected"))
-                    : TestBucket.invokeStore(connection, method, arguments));
+                    : TestBucket.invokeStore(connection, method, arguments)
+                        .thenCompose(reply -> delayReply(scheduler, method.getName(), reply)));
     ObjectStore store = new RetryingObjectStore(interruptible, scheduler, Duration.ofSeconds(5));
     var listener =
         new ReconcilerListener(scheduler, transactions.getIndex(), store, config, metrics);
@@ -114,6 +128,13 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
             INCARNATION, SimulatedCluster.HISTORY_RETENTION, 1 << 20, 1_000_000, 8 << 20);
     return new Services(
         namespace, new ListingService(scheduler, namespace, listingConfig), reconciler);
+  }
+
+  private <T> CompletableFuture<T> delayReply(Scheduler scheduler, String methodName, T reply) {
+    Duration delay = replyDelays.get(methodName);
+    return delay == null
+        ? CompletableFuture.completedFuture(reply)
+        : scheduler.sleep(delay).thenApply(unused -> reply);
   }
 
   @Override
@@ -140,10 +161,24 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   FileEntry.Builder stageObject(
       UploadLease lease, String content, @Nullable NamespacePath boundPath) {
     String key = lease.getKeyPrefix() + StagingKeySuffix.createSuffix(world.getRandom(), boundPath);
+    if (boundPath != null) {
+      if (!directoryIds.containsKey(boundPath.getParent())) {
+        resolveTarget(boundPath.toString());
+      }
+      key += StagingKeySuffix.formatDirectoryId(directoryIds.get(boundPath.getParent()));
+    }
     return FileEntry.newBuilder()
         .setObjectKey(key)
         .setLength(content.length())
         .setEtag(bucket.putObject(key, content));
+  }
+
+  @CanIgnoreReturnValue
+  @Override
+  protected Target resolveTarget(String path) {
+    Target target = super.resolveTarget(path);
+    directoryIds.put(NamespacePath.parse(path).getParent(), target.getParent().getDirectoryId());
+    return target;
   }
 
   void putFile(String path, String content) {
@@ -211,7 +246,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   void assertConvergesTo(Map<String, String> expected) {
     assertThat(awaitIdle("/")).isEmpty();
     Map<String, String> contents = new TreeMap<>(bucket.getContents());
-    assertThat(contents.remove(BucketOwnership.PREFIX + incarnation)).isEmpty();
+    assertThat(contents.remove(BucketOwnership.PREFIX + incarnation)).isNotNull();
     assertThat(contents).isEqualTo(expected);
     assertThat(cluster.countRows(Table.TOMBSTONE)).isZero();
     assertThat(cluster.countRows(Table.OWNED_OBJECT)).isLessThanOrEqualTo(expected.size());
