@@ -50,6 +50,7 @@ class BackupIT {
     return LocalCluster.builder(directory.resolve(name))
         .setMaxLag(Duration.ofSeconds(1))
         .set("index.split-threshold", "16")
+        .set("reconciler.ownership-grace", "5s")
         .addJvmOptions(ProcessRole.INDEX, "-XX:TieredStopAtLevel=1");
   }
 
@@ -102,7 +103,6 @@ class BackupIT {
         describeCluster("new")
             .setIndexNodeCount(1)
             .setStoreNodeCount(0)
-            .set("reconciler.ownership-grace", "5s")
             .set("cluster.partitions", "2");
     Settings settings = old.getProcess("index-0").getSettings();
     for (Setting<?> setting : Iterables.concat(S3Config.SETTINGS, List.of(NodeSettings.SECRET))) {

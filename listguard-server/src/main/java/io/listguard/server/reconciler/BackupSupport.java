@@ -37,11 +37,11 @@ public final class BackupSupport {
   public static final String STAGING_PREFIX = StagingKeys.PREFIX;
 
   private final ReconcilerContext context;
-  private final BucketOwnership ownership;
+  private final BucketTakeover takeover;
 
   BackupSupport(ReconcilerContext context, BucketOwnership ownership) {
     this.context = context;
-    this.ownership = ownership;
+    takeover = new BucketTakeover(context, ownership, new OwnershipObjects(context));
   }
 
   /** Returns whether a client or a reconciler wrote the object, and not another producer. */
@@ -80,11 +80,11 @@ public final class BackupSupport {
   }
 
   public CompletableFuture<Takeover> beginRestore(String backupId) {
-    return ownership.beginRestore(backupId);
+    return takeover.beginRestore(backupId);
   }
 
   public CompletableFuture<Long> finishRestore() {
-    return ownership.finishRestore();
+    return takeover.finishRestore();
   }
 
   /**
@@ -99,7 +99,7 @@ public final class BackupSupport {
           ErrorCode.INVALID_ARGUMENT, "slots must have valid names and at most one directory");
     }
     Index index = context.index();
-    return ownership
+    return takeover
         .requireUnfinishedRestore()
         .thenCompose(unused -> index.takeTimestamp())
         .thenCompose(now -> index.getDirectories().getSlots(page.getDirectoryId(), names, now, now))

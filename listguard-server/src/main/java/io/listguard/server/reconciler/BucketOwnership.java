@@ -2,65 +2,86 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
-import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
-import io.listguard.protocol.NamespacePath;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
-import io.listguard.protocol.wire.Takeover;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.server.reconciler.OwnershipObjects.Listing;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps two indexes from reconciling one bucket.
  *
  * <p>Invariant: the reconciler starts only after a listing, a lag bound after this cluster wrote
  * its ownership object, showed no other. Of two clusters, the later writer therefore sees the
- * earlier. The result is kept in the index, so a latecomer cannot stop the owner. Only a restore
- * does, by replacing the owner's object with its own. The index records that it will write the
- * object, so an index that was emptied does not mistake its predecessor's object for its own.
+ * earlier. The result is kept in the index, so a latecomer cannot stop the owner. Only a {@link
+ * BucketTakeover} does, by replacing the owner's object with its own. An object that disappears
+ * without a replacement is written again. The index records that it will write the object, so an
+ * index that was emptied does not mistake its predecessor's object for its own.
  *
- * <p>A node serves clients and changes the bucket only while its last verification is recent. A
- * restore waits until every verification of the previous owner has expired.
+ * <p>A node serves clients only while its last verification is valid, and signs no change of the
+ * bucket beyond that. A verification lasts no longer than the ownership object says.
  */
 final class BucketOwnership {
-  static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
+  static final String PREFIX = OwnershipObjects.PREFIX;
 
-  private static final RowAddress INTENT =
+  /** During a restore, its value is the {@link OwnershipTerms} of the previous owner. */
+  static final RowAddress INTENT =
       new RowAddress(Schema.GLOBAL_PARTITION, Table.OWNERSHIP_INTENT.newKey().build());
-  private static final RowAddress RESTORE =
+
+  static final RowAddress RESTORE =
       new RowAddress(Schema.GLOBAL_PARTITION, Table.RESTORE.newKey().build());
 
+  private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
+  private static final Duration ALARM_DURATION = Duration.ofHours(1);
+
+  /** The value of the confirmation row once another cluster has replaced this one's object. */
+  private static final ByteString REPLACED = ByteString.copyFromUtf8("replaced");
+
+  private record Verification(Listing listing, Duration lifetime) {}
+
+  /** The terms in one version of this cluster's object, which every reader of the store sees. */
+  private record SettledTerms(String etag, Optional<OwnershipTerms> terms) {}
+
   private final ReconcilerContext context;
-  private final String objectKey;
+  private final OwnershipObjects objects;
   private final RowAddress confirmation;
-  private final long lifetimeNanos;
+  private final OwnershipTerms ownTerms;
   private volatile boolean confirmed;
-  private volatile boolean verifiedSinceStart;
   private volatile Optional<Failure> conflict = Optional.empty();
-  private volatile long verifiedNanos;
-  private CompletableFuture<Void> sharedVerification = completedFuture(null);
+  private volatile @Nullable Verification verification;
+  private volatile @Nullable SettledTerms settledTerms;
+  private volatile @Nullable Listing lastRefreshed;
+  private volatile @Nullable Listing lastWithOtherOwner;
+  private volatile @Nullable Listing lastWithoutOwner;
+  private CompletableFuture<Listing> sharedVerification = completedFuture(null);
 
   BucketOwnership(ReconcilerContext context) {
     this.context = context;
-    lifetimeNanos = getCheckInterval().plus(context.config().ownershipGrace()).toNanos();
-    long incarnation = context.config().incarnation();
-    objectKey = PREFIX + Long.toHexString(incarnation);
+    objects = new OwnershipObjects(context);
+    ownTerms = objects.getOwnTerms();
     confirmation =
         new RowAddress(
-            Schema.GLOBAL_PARTITION, Table.BUCKET_OWNER.newKey().add(incarnation).build());
+            Schema.GLOBAL_PARTITION,
+            Table.BUCKET_OWNER.newKey().add(context.config().incarnation()).build());
   }
 
   boolean isConfirmed() {
@@ -72,201 +93,258 @@ final class BucketOwnership {
    * missed a takeover.
    */
   boolean isRecentlyVerified() {
-    return isConfirmed() && hasValidVerification();
+    return isConfirmed() && isValid(verification);
   }
 
-  private boolean hasValidVerification() {
-    return verifiedSinceStart && context.scheduler().nanoTime() - verifiedNanos < lifetimeNanos;
+  private boolean isValid(@Nullable Verification last) {
+    return last != null && isWithin(last.listing(), last.lifetime());
   }
 
-  /** Returns why this cluster must neither serve the namespace nor change the bucket. */
-  Optional<Failure> getConflict() {
-    return conflict;
+  private boolean isWithin(@Nullable Listing listing, Duration age) {
+    return listing != null && getAge(listing).compareTo(age) < 0;
+  }
+
+  private Duration getAge(Listing listing) {
+    return Duration.ofNanos(context.scheduler().nanoTime() - listing.startNanos());
   }
 
   /**
-   * Fails with the conflict, if there is one. Without a valid verification, as after a start, it
-   * asks the store first.
+   * Returns the deadline with which to sign a change of the bucket now: {@code deadline}, if there
+   * is one, but no later than the end of the verification. Throws unless work may start.
+   */
+  Instant limitDeadline(@Nullable Instant deadline) {
+    Verification last = verification;
+    if (last == null || !isConfirmed() || !isValid(last)) {
+      throw new ObjectStoreException(
+          ObjectStoreException.Kind.UNAVAILABLE, "The bucket's ownership is not verified");
+    }
+    Instant start = last.listing().startTime();
+    return Comparators.min(
+        start.plus(last.lifetime()),
+        deadline != null
+            ? deadline
+            : start
+                .plus(getAge(last.listing()))
+                .plus(ObjectStore.MAX_DEADLINE_DISTANCE.dividedBy(2)));
+  }
+
+  void fillStatus(NodeStatus.Builder status) {
+    conflict.map(Failure::getMessage).ifPresent(status::addWarnings);
+    if (isWithin(lastWithoutOwner, ALARM_DURATION)) {
+      status.addWarnings(describeMissingObject());
+    }
+  }
+
+  private String describeMissingObject() {
+    return "The ownership object '"
+        + objects.getOwnKey()
+        + "' was deleted, and is written again. Exclude .listguard/ from the bucket's lifecycle rules and cleanup jobs";
+  }
+
+  /**
+   * Fails if this cluster must neither serve the namespace nor change the bucket. Without a valid
+   * verification, as after a start, it asks the store first.
    */
   CompletableFuture<Void> requireNoConflict() {
     Optional<Failure> known = conflict;
     if (known.isPresent()) {
       return CompletableFuture.failedFuture(new RequestException(known.get()));
     }
-    return hasValidVerification()
+    return isValid(verification)
         ? completedFuture(null)
         : joinVerification()
             .thenComposeAsync(
                 unused -> requireNoConflict(), context.scheduler().getCallerExecutor());
   }
 
-  private synchronized CompletableFuture<Void> joinVerification() {
+  private synchronized CompletableFuture<Listing> joinVerification() {
     if (sharedVerification.isDone()) {
-      sharedVerification = verifyOwnership();
+      sharedVerification =
+          Futures.recover(
+              verifyOwnership(),
+              ObjectStoreException.class,
+              failure -> {
+                throw new RequestException(
+                    ErrorCode.STORE_UNAVAILABLE,
+                    "The node has not verified the bucket's ownership within reconciler.ownership-grace, and the object store failed: "
+                        + failure.getMessage());
+              });
     }
     return sharedVerification;
   }
 
-  private CompletableFuture<Void> verifyOwnership() {
-    long startNanos = context.scheduler().nanoTime();
-    return Futures.recover(
-            listOwnerKeys(),
-            ObjectStoreException.class,
-            failure -> {
-              throw new RequestException(
-                  ErrorCode.STORE_UNAVAILABLE,
-                  "The node has not verified the bucket's ownership within reconciler.ownership-grace, and the object store failed: "
-                      + failure.getMessage());
-            })
+  private CompletableFuture<Listing> verifyOwnership() {
+    return objects
+        .listObjects()
         .thenCompose(
-            keys ->
-                readRows()
-                    .thenAccept(
-                        rows -> {
-                          if (!rows.containsKey(confirmation)) {
-                            requireAcquirable(keys, rows.keySet());
-                          } else if (!keys.contains(objectKey)) {
-                            requireNoOtherOwner(keys);
-                          }
-                          verifiedNanos = startNanos;
-                          verifiedSinceStart = true;
+            listing ->
+                requireOwnerOrAcquirable(listing)
+                    .thenCompose(unused -> readSettledTerms(listing))
+                    .thenApply(
+                        unused -> {
+                          verification = new Verification(listing, getLifetime());
+                          conflict = Optional.empty();
+                          return listing;
                         }));
   }
 
-  private Duration getCheckInterval() {
-    return context.config().leaseDuration().dividedBy(2);
+  private CompletableFuture<Void> requireOwnerOrAcquirable(Listing listing) {
+    if (confirmed && listing.own().isPresent()) {
+      return completedFuture(null);
+    }
+    return readRows()
+        .thenCompose(
+            rows -> {
+              StoredRow confirmationRow = rows.get(confirmation);
+              if (confirmationRow == null) {
+                requireAcquirable(listing, rows);
+                settledTerms = new SettledTerms("", Optional.empty());
+              } else if (listing.own().isEmpty()
+                  && (!listing.isEmpty() || confirmationRow.value().equals(REPLACED))) {
+                return recordReplacement(listing, confirmationRow);
+              } else {
+                confirmed = true;
+              }
+              return completedFuture(null);
+            });
+  }
+
+  /** The row keeps this cluster stopped even if the new owner's object disappears. */
+  private CompletableFuture<Void> recordReplacement(Listing listing, StoredRow confirmationRow) {
+    RequestException refusal =
+        listing.isEmpty()
+            ? recordConflict(
+                ErrorCode.PRECONDITION_FAILED,
+                "Another ListGuard cluster took this bucket over, and its ownership object is missing. If that cluster is gone for good, run `listguard restore` or `listguard recover` on a new cluster")
+            : recordOtherOwner(listing);
+    if (confirmationRow.value().equals(REPLACED)) {
+      throw refusal;
+    }
+    Transaction transaction = context.index().beginBackgroundTransaction();
+    new StoredRow(confirmation, REPLACED).put(transaction);
+    return transaction.commit().thenCompose(unused -> CompletableFuture.failedFuture(refusal));
+  }
+
+  /** A takeover may still read the previous version of an object that is younger than the lag. */
+  private CompletableFuture<Void> readSettledTerms(Listing listing) {
+    SettledTerms known = settledTerms;
+    Optional<ObjectSummary> unread =
+        listing
+            .own()
+            .filter(own -> confirmed && (known == null || !known.etag().equals(own.etag())))
+            .filter(
+                own -> own.lastModified().plus(getVisibilityDelay()).isBefore(listing.startTime()));
+    if (unread.isEmpty()) {
+      return completedFuture(null);
+    }
+    return Futures.recover(
+        objects
+            .readTerms(unread.get())
+            .thenAccept(terms -> settledTerms = new SettledTerms(unread.get().etag(), terms)),
+        ObjectStoreException.class,
+        failure -> {
+          context.monitor().reportFailure(failure);
+          return completedFuture(null);
+        });
+  }
+
+  private Duration getVisibilityDelay() {
+    return context.config().lagBound().plus(context.config().clockMargin());
+  }
+
+  /** Until the recorded terms are known, a verification lasts only until the next one is due. */
+  private Duration getLifetime() {
+    SettledTerms known = settledTerms;
+    Duration own = Duration.ofMillis(ownTerms.getLifetimeMillis());
+    return Comparators.min(
+        own,
+        known == null
+            ? objects.getCheckInterval().plus(context.config().getRequestWindow())
+            : Duration.ofMillis(known.terms().orElse(ownTerms).getLifetimeMillis()));
   }
 
   /** Acquires the ownership, or checks that it has not been taken over. Calls must not overlap. */
   CompletableFuture<Void> refreshState() {
-    long now = context.scheduler().nanoTime();
-    if (confirmed && now - verifiedNanos < getCheckInterval().toNanos()) {
+    if (isConfirmed() && isWithin(lastRefreshed, objects.getCheckInterval())) {
       return completedFuture(null);
     }
-    return listOwnerKeys()
+    return verifyOwnership()
         .thenCompose(
-            keys -> {
-              if (!keys.contains(objectKey)) {
-                requireNoOtherOwner(keys);
-              } else if (confirmed) {
-                conflict = Optional.empty();
+            listing -> {
+              if (!confirmed) {
+                return acquireOwnership(listing);
               }
-              verifiedNanos = now;
-              return confirmed ? completedFuture(null) : confirmOwnership(keys);
+              CompletableFuture<Void> updated =
+                  listing.own().isEmpty() ? rewriteObject(listing) : extendTerms(listing);
+              return updated.thenRun(() -> lastRefreshed = listing);
             });
   }
 
-  private CompletableFuture<Void> confirmOwnership(List<String> ownerKeys) {
-    return readRows()
+  /** Terms only grow, because another node may rely on the recorded ones. */
+  private CompletableFuture<Void> extendTerms(Listing listing) {
+    SettledTerms known = settledTerms;
+    if (known == null
+        || !known.etag().equals(listing.own().orElseThrow().etag())
+        || known.terms().equals(Optional.of(getRequiredTerms()))) {
+      return completedFuture(null);
+    }
+    return objects.putOwnObject(getRequiredTerms(), listing).thenRun(() -> {});
+  }
+
+  private OwnershipTerms getRequiredTerms() {
+    return Optional.ofNullable(settledTerms)
+        .flatMap(SettledTerms::terms)
+        .map(recorded -> OwnershipObjects.mergeTerms(recorded, ownTerms))
+        .orElse(ownTerms);
+  }
+
+  /** During a takeover, one listing can show neither object. A later one shows the new owner's. */
+  private CompletableFuture<Void> rewriteObject(Listing first) {
+    return context
+        .scheduler()
+        .sleep(getVisibilityDelay())
+        .thenCompose(unused -> verifyOwnership())
         .thenCompose(
-            rows ->
-                rows.containsKey(confirmation)
-                    ? completedFuture(0L)
-                    : acquireOwnership(ownerKeys, rows.keySet()))
-        .thenRun(
-            () -> {
-              conflict = Optional.empty();
-              verifiedSinceStart = true;
-              confirmed = true;
+            second -> {
+              if (!second.isEmpty()) {
+                return completedFuture(null);
+              }
+              LOG.warn("{}", describeMissingObject());
+              lastWithoutOwner = first;
+              return objects.putOwnObject(getRequiredTerms(), second).thenRun(() -> {});
             });
   }
 
-  private void requireAcquirable(List<String> ownerKeys, Set<RowAddress> rows) {
-    if (rows.contains(RESTORE)) {
+  private void requireAcquirable(Listing listing, Map<RowAddress, StoredRow> rows) {
+    if (rows.containsKey(RESTORE)) {
       throw recordConflict(
           ErrorCode.UNAVAILABLE, "A restore has not finished. If it was interrupted, run it again");
     }
-    requireIndexNotLost(ownerKeys, rows);
-    requireNoOtherOwner(ownerKeys);
-  }
-
-  private CompletableFuture<Long> acquireOwnership(List<String> ownerKeys, Set<RowAddress> rows) {
-    requireAcquirable(ownerKeys, rows);
-    conflict = Optional.empty();
-    verifiedSinceStart = true;
-    return (rows.contains(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
-        .thenCompose(unused -> putObject())
-        .thenCompose(
-            unused ->
-                context
-                    .scheduler()
-                    .sleep(context.config().lagBound().plus(context.config().clockMargin())))
-        .thenCompose(unused -> listOwnerKeys())
-        .thenAccept(this::requireNoOtherOwner)
-        .thenCompose(unused -> beginInsert(confirmation).commit());
-  }
-
-  /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
-  CompletableFuture<Takeover> beginRestore(String backupId) {
-    ReconcilerConfig config = context.config();
-    // No verification by the owner succeeds after the lag. The last one expires, and claims settle.
-    Duration delay =
-        config
-            .lagBound()
-            .plusNanos(lifetimeNanos)
-            .plus(config.getScanInterval())
-            .plus(config.getRequestWindow())
-            .plus(config.getSettleTime());
-    return listOwnerKeys()
-        .thenCompose(
-            keys ->
-                readRows()
-                    .thenCompose(
-                        rows -> recordRestore(keys, rows, ByteString.copyFromUtf8(backupId))))
-        .thenCompose(unused -> putObject())
-        .thenCompose(unused -> listOwnerKeys())
-        .thenCompose(
-            keys ->
-                Futures.runAll(
-                    selectOtherOwners(keys), key -> context.store().deleteObject(key, null)))
-        .thenApply(
-            unused ->
-                Takeover.newBuilder()
-                    .setOwnershipKey(objectKey)
-                    .setDelayMillis(delay.toMillis())
-                    .build());
-  }
-
-  private CompletableFuture<Long> recordRestore(
-      List<String> ownerKeys, Map<RowAddress, StoredRow> rows, ByteString backupId) {
-    requireIndexNotLost(ownerKeys, rows.keySet());
-    StoredRow unfinished = rows.get(RESTORE);
-    if (unfinished != null && unfinished.value().equals(backupId)) {
-      return completedFuture(0L);
-    }
-    if (!rows.isEmpty()) {
-      throw new RequestException(
+    requireIndexNotLost(listing, rows);
+    requireNoOtherOwner(listing);
+    Duration rewriteTime =
+        objects.getCheckInterval().plus(context.config().getSettleTime().multipliedBy(2));
+    if (listing.own().isEmpty() && isWithin(lastWithOtherOwner, rewriteTime)) {
+      throw recordConflict(
           ErrorCode.PRECONDITION_FAILED,
-          "A restore needs a new cluster, but this one "
-              + (unfinished == null
-                  ? "has already served the bucket"
-                  : "holds a part of another backup"));
+          "Another ListGuard cluster guarded this bucket a moment ago. This cluster starts unless that one writes its ownership object again");
     }
-    Transaction transaction = beginInsert(INTENT);
-    transaction.putRow(RESTORE.partition(), RESTORE.key(), backupId);
-    return transaction.commit();
   }
 
-  CompletableFuture<Void> requireUnfinishedRestore() {
+  private CompletableFuture<Void> acquireOwnership(Listing listing) {
     return readRows()
-        .thenAccept(
-            rows -> {
-              if (!rows.containsKey(RESTORE)) {
-                throw new RequestException(
-                    ErrorCode.PRECONDITION_FAILED, "No restore is in progress");
-              }
-            });
-  }
-
-  /** The cluster then acquires the ownership as a new one does. */
-  CompletableFuture<Long> finishRestore() {
-    Transaction transaction = context.index().beginTransaction();
-    RESTORE.delete(transaction);
-    return transaction.commit();
+        .thenCompose(
+            rows -> rows.containsKey(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
+        .thenCompose(unused -> objects.putOwnObject(ownTerms, listing))
+        .thenCompose(unused -> context.scheduler().sleep(getVisibilityDelay()))
+        .thenCompose(unused -> objects.listObjects())
+        .thenAccept(this::requireNoOtherOwner)
+        .thenCompose(unused -> beginInsert(confirmation).commit())
+        .thenRun(() -> confirmed = true);
   }
 
   /** A restore inserts the first two rows at once, so they are read in this order. */
-  private CompletableFuture<Map<RowAddress, StoredRow>> readRows() {
+  CompletableFuture<Map<RowAddress, StoredRow>> readRows() {
     return context.rows().findRows(List.of(INTENT, RESTORE, confirmation), Function.identity());
   }
 
@@ -277,45 +355,28 @@ final class BucketOwnership {
     return transaction;
   }
 
-  private CompletableFuture<String> putObject() {
-    return context.store().putObject(objectKey, ByteBuffer.allocate(0), ObjectMetadata.EMPTY, null);
-  }
-
-  private CompletableFuture<List<String>> listOwnerKeys() {
-    List<String> keys = new ArrayList<>();
-    return context
-        .probe()
-        .listObjects(
-            PREFIX,
-            objects -> {
-              objects.forEach(object -> keys.add(object.key()));
-              return completedFuture(true);
-            })
-        .thenApply(unused -> keys);
-  }
-
-  private List<String> selectOtherOwners(List<String> ownerKeys) {
-    return ownerKeys.stream().filter(key -> !key.equals(objectKey)).toList();
-  }
-
-  /** {@code rows} must have been read after {@code ownerKeys}. */
-  private void requireIndexNotLost(List<String> ownerKeys, Set<RowAddress> rows) {
-    if (ownerKeys.contains(objectKey) && !rows.contains(INTENT)) {
+  /** {@code rows} must have been read after {@code listing}. */
+  void requireIndexNotLost(Listing listing, Map<RowAddress, StoredRow> rows) {
+    if (listing.own().isPresent() && !rows.containsKey(INTENT)) {
       throw recordConflict(
           ErrorCode.PRECONDITION_FAILED,
           "The index is empty, but this cluster has guarded the bucket before. Create a cluster with another cluster.incarnation, and run `listguard restore` or `listguard recover`");
     }
   }
 
-  private void requireNoOtherOwner(List<String> ownerKeys) {
-    List<String> others = selectOtherOwners(ownerKeys);
-    if (!others.isEmpty()) {
-      throw recordConflict(
-          ErrorCode.PRECONDITION_FAILED,
-          "Another ListGuard cluster guards this bucket, with the ownership object '"
-              + others.get(0)
-              + "'. If that cluster is gone for good, run `listguard restore` or `listguard recover` on a new cluster");
+  private void requireNoOtherOwner(Listing listing) {
+    if (!listing.others().isEmpty()) {
+      lastWithOtherOwner = listing;
+      throw recordOtherOwner(listing);
     }
+  }
+
+  private RequestException recordOtherOwner(Listing listing) {
+    return recordConflict(
+        ErrorCode.PRECONDITION_FAILED,
+        "Another ListGuard cluster guards this bucket, with the ownership object '"
+            + listing.others().get(0).key()
+            + "'. If that cluster is gone for good, run `listguard restore` or `listguard recover` on a new cluster");
   }
 
   private RequestException recordConflict(ErrorCode code, String message) {

@@ -31,7 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ final class ObjectWriter {
 
   private final Scheduler scheduler;
   private final ObjectStore store;
-  private final BooleanSupplier ownsBucket;
+  private final Function<@Nullable Instant, Instant> deadlineLimiter;
   private final long maxSingleCopyBytes;
   private final CopyAttributes attributes;
   private final MultipartEtagDefect copyDefect = new MultipartEtagDefect();
@@ -64,25 +64,18 @@ final class ObjectWriter {
   private final OptionalCondition completionCondition = new OptionalCondition();
   private final OptionalCondition deleteCondition = new OptionalCondition();
 
-  /** {@code ownsBucket} is checked before each change, because a task can outlast a takeover. */
+  /** {@code deadlineLimiter} is applied to each change, because a task can outlast a takeover. */
   ObjectWriter(
-      Scheduler scheduler, ObjectStore store, BooleanSupplier ownsBucket, long maxSingleCopyBytes) {
+      Scheduler scheduler, ObjectStore store, Function<@Nullable Instant, Instant> deadlineLimiter, long maxSingleCopyBytes) {
     this.scheduler = scheduler;
     this.store = store;
-    this.ownsBucket = ownsBucket;
+    this.deadlineLimiter = deadlineLimiter;
     this.maxSingleCopyBytes = maxSingleCopyBytes;
     this.attributes = new CopyAttributes(store, maxSingleCopyBytes);
   }
 
   static boolean hasStamp(ObjectHead head, Claim claim) {
     return Long.toHexString(claim.getId()).equals(head.metadata().userMetadata().get(STAMP_NAME));
-  }
-
-  private ObjectStore getWritableStore() {
-    if (!ownsBucket.getAsBoolean()) {
-      throw new ObjectStoreException(Kind.UNAVAILABLE, "The bucket's ownership is not verified");
-    }
-    return store;
   }
 
   /** A single copy of a multipart object on Swift has one ETag in listings and another in HEAD. */
@@ -165,11 +158,11 @@ final class ObjectWriter {
           key,
           putCondition,
           mode ->
-              getWritableStore().putObject(key, ByteBuffer.allocate(0), metadata, deadline, mode));
+              store.putObject(key, ByteBuffer.allocate(0), metadata, deadlineLimiter.apply(deadline), mode));
     }
     if (!attempt.claim().getFenced()) {
-      return getWritableStore()
-          .createUpload(key, metadata, deadline)
+      return store
+          .createUpload(key, metadata, deadlineLimiter.apply(deadline))
           .thenCompose(upload -> copyParts(attempt, upload));
     }
     return createObject(
@@ -178,7 +171,7 @@ final class ObjectWriter {
         mode ->
             sendCopy(
                 attempt,
-                source -> getWritableStore().copyObject(source, key, metadata, deadline, mode)));
+                source -> store.copyObject(source, key, metadata, deadlineLimiter.apply(deadline), mode)));
   }
 
   /** Names the source's version by its ETag or, if the store cannot compare that, by its date. */
@@ -283,7 +276,7 @@ final class ObjectWriter {
   }
 
   private CompletableFuture<Void> sendDelete(ClaimAttempt attempt, @Nullable String expectedEtag) {
-    return getWritableStore().deleteObject(attempt.key(), getDeadline(attempt), expectedEtag);
+    return store.deleteObject(attempt.key(), deadlineLimiter.apply(getDeadline(attempt)), expectedEtag);
   }
 
   private CompletableFuture<String> copyParts(ClaimAttempt attempt, MultipartUpload upload) {
@@ -313,7 +306,7 @@ final class ObjectWriter {
                 createObject(
                     upload.key(),
                     completionCondition,
-                    mode -> getWritableStore().completeUpload(upload, parts, deadline, mode)));
+                    mode -> store.completeUpload(upload, parts, deadlineLimiter.apply(deadline), mode)));
   }
 
   /** Aborts the unfinished uploads under {@code prefix} that {@code isAbandoned} selects. */
@@ -351,7 +344,7 @@ final class ObjectWriter {
 
   private CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
       List<String> keys, Map<String, ObjectStoreException> failures, int retryCount) {
-    return Futures.call(() -> getWritableStore().deleteObjects(keys, null))
+    return Futures.call(() -> store.deleteObjects(keys, deadlineLimiter.apply(null)))
         .thenCompose(
             failed -> {
               keys.forEach(failures::remove);

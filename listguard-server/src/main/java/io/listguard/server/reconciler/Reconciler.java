@@ -15,7 +15,6 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
@@ -115,7 +114,7 @@ public final class Reconciler implements AutoCloseable {
         new ObjectWriter(
             context.scheduler(),
             context.store(),
-            ownership::isRecentlyVerified,
+            ownership::limitDeadline,
             config.maxSingleCopyBytes());
     var sender = new ClaimSender(context, writer);
     var claims = new ClaimResolver(context, sender, writer);
@@ -294,7 +293,7 @@ public final class Reconciler implements AutoCloseable {
   /** Adds this node's share of the backlog, and its warnings. */
   public void fillStatus(NodeStatus.Builder status) {
     context.monitor().fillStatus(status);
-    ownership.getConflict().map(Failure::getMessage).ifPresent(status::addWarnings);
+    ownership.fillStatus(status);
   }
 
   /** Every request is idempotent. The future fails with a {@link RequestException}. */

@@ -73,7 +73,7 @@ public record ReconcilerConfig(
       Setting.ofDuration(
           "reconciler.ownership-grace",
           "2m",
-          "How long a node keeps serving while it cannot reach the store, and so could miss a takeover. A restore waits this long, so the new cluster needs at least the old one's value.");
+          "How long a node keeps serving while it cannot reach the store, and so could miss a takeover. A restore waits for the longest value that the cluster has had.");
   private static final Setting<Duration> CLOCK_MARGIN =
       Setting.ofDuration(
           "reconciler.clock-margin",

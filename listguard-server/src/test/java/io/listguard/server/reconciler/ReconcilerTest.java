@@ -349,7 +349,7 @@ class ReconcilerTest {
     assertRefused(ErrorCode.PRECONDITION_FAILED, () -> second.requestLease(0));
     assertThat(second.bucket.getContents()).containsOnlyKeys(otherOwner);
     second.bucket.deleteObject(otherOwner);
-    second.world.runFor(LAG.multipliedBy(5));
+    second.world.runFor(LAG.multipliedBy(7));
     second.putFile("/f", "f");
     second.assertConvergesTo(Map.of("f", "f"));
   }

@@ -6,21 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupRequest;
-import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.UploadLeaseRequest;
-import io.listguard.server.admin.TokenRegistry;
-import io.listguard.server.backup.BackupConnection;
-import io.listguard.server.backup.BackupService;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
-import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.server.transaction.Index;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +24,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,50 +39,7 @@ class RestoreTest extends RandomWorkloadTestBase {
 
   @TempDir Path directory;
   private final List<Difference> differences = new ArrayList<>();
-  private Runnable beforePage = () -> {};
-  private int remainingRequestCount = Integer.MAX_VALUE;
-
-  private final BackupConnection connection =
-      new BackupConnection() {
-        @Override
-        public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
-          if (remainingRequestCount-- <= 0) {
-            throw new IOException("interrupted");
-          }
-          if (request.hasReadPage()) {
-            beforePage.run();
-          }
-          return fixture.awaitCall(
-              node -> {
-                Index index = node.namespace().getIndex();
-                var tokens = new TokenRegistry(index, new TokenSigner("secret"));
-                return new BackupService(
-                        index,
-                        ReconcilerFixture.INCARNATION,
-                        node.reconciler().getBackupSupport(),
-                        tokens)
-                    .handleRequest(request.build());
-              });
-        }
-
-        @Override
-        public <T> T callStore(Function<ObjectStore, CompletableFuture<T>> request) {
-          return fixture.bucket.awaitRequest(request);
-        }
-
-        @Override
-        public void sleep(Duration duration) {
-          fixture.world.runFor(duration);
-        }
-
-        @Override
-        public Executor getExecutor() {
-          return Runnable::run;
-        }
-
-        @Override
-        public void reportProgress(String message) {}
-      };
+  private final FixtureBackupConnection connection = new FixtureBackupConnection(() -> fixture);
 
   private Path writeBackup(String name) throws IOException {
     BackupWriter.writeBackup(connection, directory.resolve(name));
@@ -107,9 +54,13 @@ class RestoreTest extends RandomWorkloadTestBase {
     return getStoredContents();
   }
 
-  /** Markers and ownership objects come and go, so empty objects are not counted. */
+  /** Markers and ownership objects come and go, so they and empty objects are not counted. */
   private Multiset<String> getStoredContents() {
-    Multiset<String> contents = HashMultiset.create(fixture.bucket.getContents().values());
+    Multiset<String> contents =
+        HashMultiset.create(
+            Maps.filterKeys(
+                    fixture.bucket.getContents(), key -> !key.startsWith(BucketOwnership.PREFIX))
+                .values());
     contents.setCount("", 0);
     return contents;
   }
@@ -337,7 +288,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     List.of("/a", "/b").forEach(fixture::createDirectory);
     List<String> paths = new ArrayList<>(List.of("/a/f", "/b/g", "/h", "/b/i", "/a/j"));
     fixture.putFile(paths.get(0), "f");
-    beforePage =
+    connection.beforePage =
         () -> {
           fixture.renamePath(paths.get(0), paths.get(1));
           Collections.rotate(paths, -1);
@@ -360,7 +311,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     Multiset<String> stored = replaceCluster();
 
     for (int limit = 1; limit < 8; limit++) {
-      remainingRequestCount = limit;
+      connection.remainingRequestCount = limit;
       assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
       assertThatThrownBy(
               () ->
@@ -373,7 +324,7 @@ class RestoreTest extends RandomWorkloadTestBase {
                           .checkBucketOwnership()))
           .hasCauseInstanceOf(RequestException.class);
     }
-    remainingRequestCount = Integer.MAX_VALUE;
+    connection.remainingRequestCount = Integer.MAX_VALUE;
     assertThatThrownBy(() -> restoreBackup(otherFile)).hasMessageContaining("another backup");
     restoreBackup(file);
     assertThat(differences)
@@ -388,7 +339,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     createFiles();
     Path file = writeBackup("backup");
     replaceCluster();
-    remainingRequestCount = 2;
+    connection.remainingRequestCount = 2;
     assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
 
     assertRefusedAfterRestart("A restore has not finished");
@@ -423,7 +374,7 @@ class RestoreTest extends RandomWorkloadTestBase {
   void aDamagedFileIsRefusedBeforeAnyRequest() throws IOException {
     createFiles();
     byte[] bytes = Files.readAllBytes(writeBackup("backup"));
-    remainingRequestCount = 0;
+    connection.remainingRequestCount = 0;
     int gzipHeaderLength = 10;
     for (int offset = gzipHeaderLength; offset < bytes.length; offset++) {
       byte[] corrupted = bytes.clone();

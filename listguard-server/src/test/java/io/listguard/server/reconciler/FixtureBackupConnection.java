@@ -1,0 +1,71 @@
+package io.listguard.server.reconciler;
+
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupResponse;
+import io.listguard.server.admin.TokenRegistry;
+import io.listguard.server.backup.BackupConnection;
+import io.listguard.server.backup.BackupService;
+import io.listguard.server.rpc.TokenSigner;
+import io.listguard.server.transaction.Index;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Connects a backup or a restore to the newest cluster of a fixture. */
+final class FixtureBackupConnection implements BackupConnection {
+  Runnable beforePage = () -> {};
+
+  /** Later requests fail. */
+  int remainingRequestCount = Integer.MAX_VALUE;
+
+  private final Supplier<ReconcilerFixture> fixture;
+
+  FixtureBackupConnection(Supplier<ReconcilerFixture> fixture) {
+    this.fixture = fixture;
+  }
+
+  @Override
+  public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
+    if (remainingRequestCount-- <= 0) {
+      throw new IOException("interrupted");
+    }
+    if (request.hasReadPage()) {
+      beforePage.run();
+    }
+    return fixture
+        .get()
+        .awaitCall(
+            node -> {
+              Index index = node.namespace().getIndex();
+              var tokens = new TokenRegistry(index, new TokenSigner("secret"));
+              return new BackupService(
+                      index,
+                      ReconcilerFixture.INCARNATION,
+                      node.reconciler().getBackupSupport(),
+                      tokens)
+                  .handleRequest(request.build());
+            });
+  }
+
+  @Override
+  public <T> T callStore(Function<ObjectStore, CompletableFuture<T>> request) {
+    return fixture.get().bucket.awaitRequest(request);
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    fixture.get().world.runFor(duration);
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return Runnable::run;
+  }
+
+  @Override
+  public void reportProgress(String message) {}
+}
