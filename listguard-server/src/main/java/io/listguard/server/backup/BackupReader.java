@@ -14,7 +14,7 @@ import java.util.zip.ZipException;
 
 /** Reads a file of {@link BackupWriter}. The checksum is verified after the last page. */
 final class BackupReader {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int BUFFER_BYTES = 1 << 16;
 
   interface PageVisitor {
@@ -37,8 +37,10 @@ final class BackupReader {
     try (var compressed = Files.newInputStream(file);
         var input = new BufferedInputStream(new GZIPInputStream(compressed, BUFFER_BYTES))) {
       BackupHeader header = BackupHeader.parseDelimitedFrom(input);
-      if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException(file + " is not a backup of format version " + FORMAT_VERSION);
+      if (header == null
+          || header.getFormatVersion() < 1
+          || header.getFormatVersion() > FORMAT_VERSION) {
+        throw new IOException(file + " is not a backup of format version 1 to " + FORMAT_VERSION);
       }
       for (BackupPage page; (page = BackupPage.parseDelimitedFrom(input)) != null; ) {
         visitor.visitPage(page);

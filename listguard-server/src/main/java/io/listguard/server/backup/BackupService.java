@@ -12,17 +12,21 @@ import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.BackupRows;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.proto.NamedSlot;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Answers the requests of backup.proto. The caller keeps the state, so any node serves any step.
@@ -37,6 +41,7 @@ public final class BackupService {
   private final Index index;
   private final long incarnation;
   private final BackupSupport reconciler;
+  private final BackupRows rows;
   private final TokenRegistry tokens;
   private volatile Pin lastPin = new Pin(0, 0);
 
@@ -45,6 +50,7 @@ public final class BackupService {
     this.index = index;
     this.incarnation = incarnation;
     this.reconciler = reconciler;
+    this.rows = reconciler.getRows();
     this.tokens = tokens;
   }
 
@@ -82,15 +88,13 @@ public final class BackupService {
   }
 
   private CompletableFuture<BackupHeader> createHeader() {
-    var header =
-        BackupHeader.newBuilder()
-            .setFormatVersion(BackupReader.FORMAT_VERSION)
-            .setIncarnation(incarnation);
-    return index
-        .takeTimestamp()
-        .thenCompose(timestamp -> reconciler.addCutoffs(header.setTimestamp(timestamp)))
-        .thenCompose(unused -> tokens.exportTokens())
-        .thenApply(exported -> header.setTokens(exported).build());
+    return rows.takeSnapshot()
+        .thenApply(
+            header ->
+                header.setFormatVersion(BackupReader.FORMAT_VERSION).setIncarnation(incarnation))
+        .thenCompose(
+            header ->
+                tokens.exportTokens().thenApply(exported -> header.setTokens(exported).build()));
   }
 
   private CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
@@ -98,16 +102,81 @@ public final class BackupService {
         .catchUpTo(request.getTimestamp())
         .thenCompose(now -> renewPin(request.getTimestamp(), now))
         .thenCompose(
-            unused ->
+            unused -> {
+              if (request.hasCursor()) {
+                return rows.readPage(request);
+              }
+              if (request.getHoldEpochSecond() != 0) {
+                return rows.hasEarlierHold(request.getHoldEpochSecond())
+                    .thenApply(held -> BackupPage.newBuilder().setHeld(held).build());
+              }
+              return request.getAdoptedPrefix().isEmpty()
+                  ? readSlots(request)
+                  : readAdoptions(request);
+            });
+  }
+
+  private CompletableFuture<DirectoryRead> scanPage(BackupPageRequest request, long timestamp) {
+    return index
+        .getDirectories()
+        .scanPage(
+            request.getDirectoryId(),
+            request.getTombstones(),
+            request.getStartAfter(),
+            PAGE_SIZE,
+            timestamp);
+  }
+
+  /** The tombstones of an authoritative directory hide nothing, and are omitted. */
+  private CompletableFuture<BackupPage> readSlots(BackupPageRequest request) {
+    return scanPage(request, request.getTimestamp())
+        .thenCompose(
+            read -> {
+              BackupPage.Builder page =
+                  toPage(request, read, named -> true).setMerged(read.merged());
+              boolean lastOfEntries = !request.getTombstones() && read.resumeAfter() == null;
+              if (lastOfEntries && read.merged()) {
+                page.setNextRequest(request.toBuilder().setTombstones(true).clearStartAfter());
+              }
+              return lastOfEntries && read.slots().isEmpty()
+                  ? rows.readMarkerKeys(request.getDirectoryId())
+                      .thenApply(keys -> page.addAllMarkerKeys(keys).build())
+                  : completedFuture(page.build());
+            });
+  }
+
+  /**
+   * When a directory's import ends, the files that no client has changed are still at their keys.
+   */
+  private CompletableFuture<BackupPage> readAdoptions(BackupPageRequest request) {
+    String prefix = request.getAdoptedPrefix();
+    Predicate<NamedSlot> isAdopted =
+        named -> {
+          Entry entry = named.getSlot().getEntry();
+          return entry.getFile().getObjectKey().equals(prefix + named.getName())
+              || entry.getDirectory().getBackingPrefix().equals(prefix + named.getName() + "/");
+        };
+    return rows.isHeld(prefix)
+        .thenCompose(
+            held ->
                 index
-                    .getDirectories()
-                    .scanPage(
-                        request.getDirectoryId(),
-                        request.getTombstones(),
-                        request.getStartAfter(),
-                        PAGE_SIZE,
-                        request.getTimestamp()))
-        .thenApply(read -> toPage(request, read));
+                    .takeTimestamp()
+                    .thenCompose(now -> findImportTimestamp(request.getDirectoryId(), now, held)))
+        .thenCompose(
+            timestamp ->
+                timestamp == 0
+                    ? completedFuture(BackupPage.newBuilder().setHeld(true).build())
+                    : scanPage(request, Math.max(timestamp, request.getTimestamp()))
+                        .thenApply(
+                            read -> toPage(request, read, isAdopted).setMerged(true).build()));
+  }
+
+  /** Returns {@code now} for a directory that no hold will import, and 0 while one has yet to. */
+  private CompletableFuture<Long> findImportTimestamp(long directoryId, long now, boolean held) {
+    return index
+        .getDirectories()
+        .getSlots(directoryId, List.of(), now, now)
+        .thenApply(read -> !read.merged() ? read.importTimestamp() : held ? 0 : now);
   }
 
   private CompletableFuture<Void> renewPin(long timestamp, long now) {
@@ -121,22 +190,20 @@ public final class BackupService {
         .thenRun(() -> lastPin = new Pin(timestamp, now));
   }
 
-  /** The tombstones of an authoritative directory hide nothing, and are omitted. */
-  private static BackupPage toPage(BackupPageRequest request, DirectoryRead read) {
-    var page =
-        BackupPage.newBuilder().setDirectoryId(request.getDirectoryId()).setMerged(read.merged());
+  private static BackupPage.Builder toPage(
+      BackupPageRequest request, DirectoryRead read, Predicate<NamedSlot> selector) {
+    var page = BackupPage.newBuilder().setDirectoryId(request.getDirectoryId());
     for (NamedSlot named : read.slots()) {
-      BackupSlot.Builder slot = page.addSlotsBuilder().setName(named.getName());
-      if (named.getSlot().hasEntry()) {
-        slot.setEntry(named.getSlot().getEntry());
+      if (selector.test(named)) {
+        BackupSlot.Builder slot = page.addSlotsBuilder().setName(named.getName());
+        if (named.getSlot().hasEntry()) {
+          slot.setEntry(named.getSlot().getEntry());
+        }
       }
     }
     String resumeAfter = read.resumeAfter();
-    if (resumeAfter != null) {
-      page.setNextRequest(request.toBuilder().setStartAfter(resumeAfter));
-    } else if (read.merged() && !request.getTombstones()) {
-      page.setNextRequest(request.toBuilder().setTombstones(true).clearStartAfter());
-    }
-    return page.build();
+    return resumeAfter == null
+        ? page
+        : page.setNextRequest(request.toBuilder().setStartAfter(resumeAfter));
   }
 }

@@ -6,24 +6,55 @@ import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.RowCursor;
 import io.listguard.server.transaction.DirectoryIds;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Writes the namespace at one timestamp as a gzip stream of length-delimited records: a header, and
- * then the pages of every directory.
+ * Writes the namespace at one timestamp as a gzip stream of length-delimited records: a header, the
+ * pages of every directory, and pages of the reconciler's rows.
+ *
+ * <p>Invariant: the backup names every file that is not at its natural key, because the reconciler
+ * may move its object anywhere. A merged directory that has left its backing prefix has no entries
+ * for such files yet, so its last pages have what its hold adopts.
  */
 public final class BackupWriter {
   private static final int ENTRIES_PER_PROGRESS_REPORT = 1_000_000;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * A directory that is being read.
+   *
+   * @param backed as {@link RestoredDirectory#isBacked}
+   * @param slotNames the names that have a slot at the timestamp, if adoptions will be added
+   */
+  private record Directory(
+      String prefix, String backingPrefix, boolean backed, Set<String> slotNames) {
+    Directory resolveChild(String name, DirectoryEntry child) {
+      String childPrefix = prefix + name + "/";
+      return new Directory(
+          childPrefix,
+          child.getBackingPrefix(),
+          backed && child.getBackingPrefix().equals(childPrefix),
+          new HashSet<>());
+    }
+  }
 
   private final BackupConnection connection;
   private final OutputStream output;
+  private final Queue<TaskRunner.Task> adoptionTasks = new ConcurrentLinkedQueue<>();
   private long entryCount;
 
   private BackupWriter(BackupConnection connection, OutputStream output) {
@@ -40,38 +71,92 @@ public final class BackupWriter {
           connection.sendRequest(BackupRequest.newBuilder().setBeginBackup(true)).getHeader();
       header.writeDelimitedTo(output);
       var writer = new BackupWriter(connection, output);
-      var root =
-          BackupPageRequest.newBuilder()
-              .setTimestamp(header.getTimestamp())
-              .setDirectoryId(DirectoryIds.ROOT)
-              .build();
-      var tasks = new TaskRunner(connection.getExecutor());
-      tasks.startTask(() -> writer.copyPage(root));
-      tasks.awaitTasks();
+      writer.writePages(header);
       return writer.entryCount;
     }
   }
 
-  private List<TaskRunner.Task> copyPage(BackupPageRequest request) throws IOException {
-    BackupPage page =
-        connection.sendRequest(BackupRequest.newBuilder().setReadPage(request)).getPage();
-    writePage(page);
+  private void writePages(BackupHeader header) throws IOException {
+    var first = BackupPageRequest.newBuilder().setTimestamp(header.getTimestamp()).build();
+    var tasks = new TaskRunner(connection.getExecutor());
+    var root = new Directory("", "", /* backed= */ true, Set.of());
+    tasks.startTask(
+        () -> copySlots(first.toBuilder().setDirectoryId(DirectoryIds.ROOT).build(), root));
+    tasks.awaitTasks();
+    // Until its hold has run, the objects of a deleted directory have no ownership rows either.
+    readPage(first.toBuilder().setHoldEpochSecond(header.getCutoffEpochSecond()).build());
+    for (TaskRunner.Task task : adoptionTasks) {
+      tasks.startTask(task);
+    }
+    tasks.awaitTasks();
+    copyRows(first.toBuilder().setCursor(RowCursor.getDefaultInstance()).build());
+  }
+
+  private BackupPage readPage(BackupPageRequest request) throws IOException {
+    for (int attempt = 0; ; attempt++) {
+      BackupPage page =
+          connection.sendRequest(BackupRequest.newBuilder().setReadPage(request)).getPage();
+      if (!page.getHeld()) {
+        return page;
+      }
+      if (attempt == 0) {
+        connection.reportProgress("Waiting for the import of renamed or deleted directories");
+      }
+      connection.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void copyRows(BackupPageRequest first) throws IOException {
+    BackupPage page = BackupPage.newBuilder().setNextRequest(first).build();
+    while (page.hasNextRequest()) {
+      page = readPage(page.getNextRequest());
+      writePage(page);
+    }
+  }
+
+  private List<TaskRunner.Task> copySlots(BackupPageRequest request, Directory directory)
+      throws IOException {
+    BackupPage page = readPage(request);
+    BackupPage.Builder written = page.toBuilder();
+    boolean adopted = !request.getAdoptedPrefix().isEmpty();
+    if (adopted) {
+      written.clearSlots();
+      page.getSlotsList().stream()
+          .filter(slot -> !directory.slotNames().contains(slot.getName()))
+          .forEach(written::addSlots);
+    } else if (page.getMerged() && !directory.backed()) {
+      page.getSlotsList().forEach(slot -> directory.slotNames().add(slot.getName()));
+      if (!page.hasNextRequest()) {
+        BackupPageRequest adoptions =
+            createRequest(request, request.getDirectoryId(), directory.backingPrefix());
+        written.setNextRequest(adoptions);
+        adoptionTasks.add(() -> copySlots(adoptions, directory));
+      }
+    }
+    writePage(written.build());
     List<TaskRunner.Task> next = new ArrayList<>();
-    for (BackupSlot slot : page.getSlotsList()) {
+    for (BackupSlot slot : written.getSlotsList()) {
       if (slot.getEntry().hasDirectory()) {
-        var first =
-            BackupPageRequest.newBuilder()
-                .setTimestamp(request.getTimestamp())
-                .setDirectoryId(slot.getEntry().getDirectory().getDirectoryId())
-                .build();
-        next.add(() -> copyPage(first));
+        DirectoryEntry child = slot.getEntry().getDirectory();
+        BackupPageRequest first =
+            createRequest(request, child.getDirectoryId(), adopted ? child.getBackingPrefix() : "");
+        next.add(() -> copySlots(first, directory.resolveChild(slot.getName(), child)));
       }
     }
     // The last task runs first, so a reader has few incomplete directories in memory.
     if (page.hasNextRequest()) {
-      next.add(() -> copyPage(page.getNextRequest()));
+      next.add(() -> copySlots(page.getNextRequest(), directory));
     }
     return next;
+  }
+
+  private static BackupPageRequest createRequest(
+      BackupPageRequest previous, long directoryId, String adoptedPrefix) {
+    return BackupPageRequest.newBuilder()
+        .setTimestamp(previous.getTimestamp())
+        .setDirectoryId(directoryId)
+        .setAdoptedPrefix(adoptedPrefix)
+        .build();
   }
 
   private synchronized void writePage(BackupPage page) throws IOException {

@@ -3,16 +3,22 @@ package io.listguard.server.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.BackupSupport;
+import io.listguard.server.reconciler.CopyOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,15 +50,77 @@ final class BucketContents {
   private final BackupHeader header;
   private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
   private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
+  private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
+  private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
 
   BucketContents(BackupConnection connection, BackupHeader header) {
     this.connection = connection;
     this.header = header;
   }
 
-  boolean isWrittenAfterBackup(ObjectSummary object) {
-    return object.lastModified().getEpochSecond()
-        > header.getCutoffsByKeyOrDefault(object.key(), header.getCutoffEpochSecond());
+  /** Returns whether the copies that were made since the backup name their origin. */
+  boolean hasCopyOrigins() {
+    return header.getFormatVersion() > 1;
+  }
+
+  /**
+   * Near the backup's date, it depends on the writer. A reconciler's object is earlier exactly if
+   * the backup saw its claim. Another producer's is earlier if a client may have deleted it before.
+   */
+  boolean isWrittenAfterBackup(ObjectSummary object) throws IOException {
+    long second = object.lastModified().getEpochSecond();
+    Long claimCutoff = header.getCutoffsByKeyMap().get(object.key());
+    boolean laterIfForeign = second > header.getCutoffEpochSecond();
+    if (header.getStartEpochSecond() == 0) {
+      return laterIfForeign && (claimCutoff == null || second > claimCutoff);
+    }
+    boolean laterIfCopy =
+        claimCutoff == null ? second >= header.getStartEpochSecond() : second > claimCutoff;
+    return laterIfCopy == laterIfForeign || !isWrittenByListGuard(object)
+        ? laterIfForeign
+        : laterIfCopy;
+  }
+
+  boolean isWrittenByListGuard(ObjectSummary object) throws IOException {
+    return findHead(object).filter(BackupSupport::isWrittenByListGuard).isPresent();
+  }
+
+  /** Returns nothing if another producer has deleted the object since it was listed. */
+  Optional<ObjectHead> findHead(ObjectSummary object) throws IOException {
+    return connection.callStore(
+        store ->
+            ObjectStoreException.recover(
+                store.headObject(object.key()).thenApply(Optional::of),
+                ObjectStoreException.Kind.NOT_FOUND,
+                absence -> completedFuture(Optional.empty())));
+  }
+
+  void addStagingObjects() throws IOException {
+    for (ObjectSummary object : listObjects(BackupSupport.STAGING_PREFIX)) {
+      addUnreferenced(object);
+      CopyOrigin.ofStagingKey(object.key())
+          .ifPresent(
+              origin -> {
+                stagedByOrigin.put(origin, object);
+                stagedByEtag.put(object.etag(), object);
+              });
+    }
+  }
+
+  /** Returns a reconciler's staging object that no other file has or will take. */
+  synchronized @Nullable ObjectSummary takeStagedCopy(CopyOrigin origin) {
+    return takeFirst(stagedByOrigin.get(origin));
+  }
+
+  synchronized @Nullable ObjectSummary takeStagedCopy(String etag) {
+    return takeFirst(stagedByEtag.get(etag));
+  }
+
+  private @Nullable ObjectSummary takeFirst(List<ObjectSummary> candidates) {
+    return candidates.stream()
+        .filter(object -> sourceKeys.add(object.key()))
+        .findFirst()
+        .orElse(null);
   }
 
   List<ObjectSummary> listObjects(String prefix) throws IOException {

@@ -2,16 +2,15 @@ package io.listguard.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.namespace.StoreView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * for an object that was written after the backup.
  */
 final class DirectoryRestore {
+  private static final String SUCCESS_NAME = "_SUCCESS";
+
   /** What the backup and the bucket have at one name, apart from a directory. */
   private record Candidates(String name, @Nullable Entry file, @Nullable ObjectSummary object) {}
 
@@ -39,6 +41,7 @@ final class DirectoryRestore {
   private final Consumer<Difference> report;
   private final String backingPrefix;
   private final boolean inBackup;
+  private final Set<String> markerKeysInBackup = new HashSet<>();
   private final Map<String, DirectoryRestore> subdirectories = new TreeMap<>();
   private final Map<String, Entry> files = new TreeMap<>();
   private final Set<String> tombstones = new TreeSet<>();
@@ -47,8 +50,18 @@ final class DirectoryRestore {
   private final List<Candidates> withoutObject = new ArrayList<>();
   private final List<Candidates> atSubdirectories = new ArrayList<>();
   private boolean mergedInBackup;
+
+  /** False for a prefix under a backing prefix that may have only objects from after the backup. */
+  private boolean certainlyInBackup;
+
   private boolean emptyInBackup;
   private boolean inBucket;
+
+  /**
+   * Whether a file has the name of this directory or of an ancestor, and hides other producers'
+   * objects.
+   */
+  private boolean shadowed;
 
   DirectoryRestore(
       RestoredDirectory target, Entry entry, BucketContents bucket, Consumer<Difference> report) {
@@ -64,6 +77,8 @@ final class DirectoryRestore {
   /** Passes each subdirectory on {@code page} to {@code visitor}, with its id in the backup. */
   void addPage(BackupPage page, BiConsumer<Long, DirectoryRestore> visitor) {
     mergedInBackup = page.getMerged();
+    certainlyInBackup = true;
+    markerKeysInBackup.addAll(page.getMarkerKeysList());
     for (BackupSlot slot : page.getSlotsList()) {
       Entry entry = slot.getEntry();
       if (entry.hasDirectory()) {
@@ -80,6 +95,7 @@ final class DirectoryRestore {
   private DirectoryRestore addSubdirectory(String name, Entry entry) {
     var subdirectory =
         new DirectoryRestore(target.resolveChild(name, entry), entry, bucket, report);
+    subdirectory.shadowed = shadowed;
     subdirectories.put(name, subdirectory);
     return subdirectory;
   }
@@ -90,6 +106,12 @@ final class DirectoryRestore {
 
   private boolean hasSlot(String name) {
     return files.containsKey(name) || subdirectories.containsKey(name) || tombstones.contains(name);
+  }
+
+  private boolean isAdded(@Nullable ObjectSummary object) throws IOException {
+    return object != null
+        && bucket.isWrittenAfterBackup(object)
+        && (!shadowed || bucket.isWrittenByListGuard(object));
   }
 
   private boolean staysMerged() {
@@ -103,6 +125,7 @@ final class DirectoryRestore {
   List<DirectoryRestore> compareWithBucket() throws IOException {
     List<DirectoryRestore> discovered = new ArrayList<>();
     boolean hadMarker = mergedInBackup && !staysMerged() && addBackingLevel(discovered);
+    certainlyInBackup |= staysMerged() || hadMarker || !files.isEmpty();
     emptyInBackup =
         inBackup
             && files.isEmpty()
@@ -111,17 +134,28 @@ final class DirectoryRestore {
 
     BucketContents.Level level = bucket.listLevel(target.getPrefix());
     level.marker().ifPresent(markers::add);
-    if (markers.stream().anyMatch(marker -> inBackup || bucket.isWrittenAfterBackup(marker))) {
-      target.createIfAbsent();
+    for (ObjectSummary marker : markers) {
+      if (certainlyInBackup || isAdded(marker)) {
+        target.createIfAbsent();
+      }
     }
+    // If its marker is gone, the directory was deleted or renamed.
+    emptyInBackup &= !markerKeysInBackup.contains(target.getPrefix());
     Set<String> names = new TreeSet<>(files.keySet());
     List.of(subdirectories.keySet(), level.objects().keySet(), level.directoryNames())
         .forEach(names::addAll);
     for (String name : names) {
       ObjectSummary object = level.objects().get(name);
+      if (staysMerged()
+          && !hasSlot(name)
+          && object != null
+          && level.directoryNames().contains(name)) {
+        // The directory would hide the object without a report.
+        discovered.add(addSubdirectory(name, StoreView.toDirectory(target.getPrefix() + name)));
+      }
       if (staysMerged() && !hasSlot(name)) {
         target.createIfAbsent();
-        if (object != null && bucket.isWrittenAfterBackup(object)) {
+        if (object != null && isAdded(object)) {
           reportDifference(Difference.Kind.ADDED, name, object.key());
         }
         continue;
@@ -132,6 +166,8 @@ final class DirectoryRestore {
         }
         DirectoryRestore subdirectory = requireNonNull(subdirectories.get(name));
         subdirectory.inBucket = true;
+        Entry file = files.get(name);
+        subdirectory.shadowed |= file != null && (object != null || isDisplaced(name, file));
         Optional.ofNullable(level.legacyMarkers().get(name)).ifPresent(subdirectory.markers::add);
       }
       decideOrDefer(new Candidates(name, files.get(name), object));
@@ -153,35 +189,37 @@ final class DirectoryRestore {
         discovered.add(addSubdirectory(name, StoreView.toDirectory(backingPrefix + name)));
       }
     }
-    level
-        .objects()
-        .forEach(
-            (name, object) -> {
-              if (!hasSlot(name) && !bucket.isWrittenAfterBackup(object)) {
-                files.put(name, StoreView.toFile(object, ObjectMetadata.EMPTY));
-              }
-            });
-    return level.marker().filter(marker -> !bucket.isWrittenAfterBackup(marker)).isPresent();
+    for (Map.Entry<String, ObjectSummary> child : level.objects().entrySet()) {
+      if (!hasSlot(child.getKey()) && !bucket.isWrittenAfterBackup(child.getValue())) {
+        files.put(child.getKey(), FileLocator.toFile(child.getValue()));
+      }
+    }
+    return level.marker().isPresent() && !bucket.isWrittenAfterBackup(level.marker().get());
+  }
+
+  private boolean isDisplaced(String name, Entry file) {
+    return !file.getFile().getObjectKey().equals(target.getPrefix() + name);
   }
 
   private void decideOrDefer(Candidates candidates) throws IOException {
     Entry file = candidates.file();
     ObjectSummary object = candidates.object();
-    boolean isDisplaced =
-        file != null
-            && !file.getFile().getObjectKey().equals(target.getPrefix() + candidates.name());
+    boolean isDisplaced = file != null && isDisplaced(candidates.name(), file);
     if (file != null && isDisplaced) {
       bucket.addSourceKey(file.getFile().getObjectKey());
     }
-    if (object != null && !bucket.isWrittenAfterBackup(object)) {
+    boolean added = isAdded(object);
+    if (object != null && !added) {
       bucket.addUnreferenced(object);
     }
     DirectoryRestore subdirectory = subdirectories.get(candidates.name());
     if (subdirectory != null) {
       atSubdirectories.add(candidates);
-      if (object != null && bucket.isWrittenAfterBackup(object)) {
+      if (object != null && added) {
         target.createIfAbsent();
-        subdirectory.target.recordRemoval();
+        if (bucket.isWrittenByListGuard(object)) {
+          subdirectory.target.recordReplacement();
+        }
       }
     } else if (file != null && object == null && file.getFile().getObjectKey().isEmpty()) {
       withoutObject.add(candidates);
@@ -201,14 +239,18 @@ final class DirectoryRestore {
 
   /**
    * An empty file or directory may have had no object yet, so the bucket cannot show its removal.
-   * It counts as removed if every other file of a directory above it was.
+   * It stays, unless a file has replaced a directory above it. But a {@code _SUCCESS} file whose
+   * output is gone would announce an empty result.
    */
   void dropEmptyEntriesIfRemoved() {
-    if (target.isRemoved()) {
-      withoutObject.forEach(file -> reportDifference(Difference.Kind.REMOVED, file.name(), ""));
-      withoutObject.clear();
-      emptyInBackup = false;
-    }
+    boolean replaced = target.isReplaced();
+    emptyInBackup &= !replaced;
+    Predicate<Candidates> isRemoved =
+        file -> replaced || (file.name().equals(SUCCESS_NAME) && target.isEmptied());
+    withoutObject.stream()
+        .filter(isRemoved)
+        .forEach(file -> reportDifference(Difference.Kind.REMOVED, file.name(), ""));
+    withoutObject.removeIf(isRemoved);
   }
 
   /** Decides the remaining names. The subdirectories must have finished this step. */
@@ -219,7 +261,9 @@ final class DirectoryRestore {
     for (Candidates candidates : atSubdirectories) {
       DirectoryRestore subdirectory = requireNonNull(subdirectories.get(candidates.name()));
       if (subdirectory.target.isCreated()) {
-        Optional.ofNullable(candidates.object()).ifPresent(bucket::addUnreferenced);
+        if (candidates.object() != null && isAdded(candidates.object())) {
+          bucket.addUnreferenced(candidates.object());
+        }
         Optional.ofNullable(candidates.file())
             .ifPresent(file -> reportRemoval(candidates.name(), file));
       } else {
@@ -229,7 +273,7 @@ final class DirectoryRestore {
     if (emptyInBackup) {
       target.createIfAbsent();
     }
-    if (target.isCreated() != inBackup) {
+    if (target.isCreated() ? !inBackup : certainlyInBackup) {
       reportDifference(inBackup ? Difference.Kind.REMOVED : Difference.Kind.ADDED, "", "");
     }
     if (!target.isCreated()) {
@@ -247,8 +291,14 @@ final class DirectoryRestore {
 
   private void restoreName(Candidates candidates, boolean hasPrefix) throws IOException {
     Entry file = candidates.file();
-    Entry restored = chooseEntry(file, candidates.object());
+    ObjectSummary object = candidates.object();
+    Entry restored = chooseEntry(candidates);
     if (restored != null) {
+      if (object != null
+          && !restored.getFile().getObjectKey().equals(object.key())
+          && isAdded(object)) {
+        bucket.addUnreferenced(object);
+      }
       String objectKey = restored.getFile().getObjectKey();
       bucket.markReferenced(objectKey);
       if (file == null || !file.getFile().getEtag().equals(restored.getFile().getEtag())) {
@@ -260,52 +310,21 @@ final class DirectoryRestore {
     } else if (file != null) {
       reportRemoval(candidates.name(), file);
     }
-    if (restored != null || (staysMerged() && (hasPrefix || candidates.object() != null))) {
+    if (restored != null || (staysMerged() && (hasPrefix || object != null))) {
       target.addSlot(candidates.name(), restored);
     }
   }
 
-  /** {@code object} is at the natural key of {@code file}. */
-  private @Nullable Entry chooseEntry(@Nullable Entry file, @Nullable ObjectSummary object) {
-    if (object != null && bucket.isWrittenAfterBackup(object)) {
-      return switchToObject(file, object);
-    }
+  private @Nullable Entry chooseEntry(Candidates candidates) throws IOException {
+    Entry file = candidates.file();
+    ObjectSummary object = candidates.object();
     if (file == null) {
-      return null;
+      return object != null && isAdded(object) ? FileLocator.toFile(object) : null;
     }
-    FileEntry backedUp = file.getFile();
-    ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
-    boolean readable =
-        backedUp.getObjectKey().isEmpty() || (source != null && hasContent(source, backedUp));
-    if (object != null && object.key().equals(backedUp.getObjectKey())) {
-      return switchToObject(file, object);
+    if (isDisplaced(candidates.name(), file)) {
+      return new FileLocator(bucket).locateDisplaced(file, object);
     }
-    // The copy may have been made before the backup. One made in parts has another ETag.
-    if (object != null
-        && !bucket.isSourceKey(object.key())
-        && (hasContent(object, backedUp) || (!readable && object.size() == backedUp.getLength()))) {
-      return switchToObject(file, object);
-    }
-    return readable ? file : null;
-  }
-
-  private static boolean hasContent(ObjectSummary object, FileEntry file) {
-    return object.etag().equals(file.getEtag())
-        || object.etag().equals(file.getObjectEtag())
-        || (object.size() == 0 && file.getLength() == 0);
-  }
-
-  /** Keeps the attributes of {@code file} if {@code object} has its content. */
-  private static Entry switchToObject(@Nullable Entry file, ObjectSummary object) {
-    if (file == null || !hasContent(object, file.getFile())) {
-      return StoreView.toFile(object, ObjectMetadata.EMPTY);
-    }
-    Entry.Builder switched = file.toBuilder();
-    switched
-        .getFileBuilder()
-        .setObjectKey(object.key())
-        .setObjectEtag(object.etag().equals(file.getFile().getEtag()) ? "" : object.etag());
-    return switched.build();
+    return object == null ? null : new FileLocator(bucket).followObject(file, object);
   }
 
   private void reportRemoval(String name, Entry file) {

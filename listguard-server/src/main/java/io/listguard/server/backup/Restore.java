@@ -7,8 +7,10 @@ import com.google.common.hash.Hashing;
 import io.listguard.common.Units;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.namespace.IndexedDirectory;
@@ -19,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -63,9 +67,10 @@ public final class Restore {
   public static void restoreBackup(
       BackupConnection connection, Path file, Consumer<Difference> report) throws IOException {
     var restore = new Restore(connection, BackupReader.verifyFile(file), report);
-    String clusterId = restore.takeOverBucket();
+    String clusterId = restore.takeOverBucket(keys -> selectPendingKeys(file, keys));
     restore.comparePages(file);
-    restore.finishRestore(clusterId);
+    restore.finishDirectories();
+    restore.finishRestore(clusterId, restore.selectOwnedKeys(file));
   }
 
   /** Leaves the root merged with the bucket, and gives the staging objects entries. */
@@ -73,11 +78,13 @@ public final class Restore {
       throws IOException {
     var header = BackupHeader.newBuilder().setCutoffEpochSecond(Long.MAX_VALUE).build();
     var restore = new Restore(connection, header, report);
-    restore.finishRestore(restore.takeOverBucket());
+    String clusterId = restore.takeOverBucket(keys -> Set.of());
+    restore.finishDirectories();
+    restore.finishRestore(clusterId, Set.of());
   }
 
   /** Returns the new cluster's id, once the bucket no longer changes. */
-  private String takeOverBucket() throws IOException {
+  private String takeOverBucket(UnfinishedUploads.KeySelector selector) throws IOException {
     String backupId = header.getIncarnation() + "-" + header.getTimestamp();
     Takeover takeover =
         connection.sendRequest(BackupRequest.newBuilder().setBeginRestore(backupId)).getTakeover();
@@ -95,7 +102,42 @@ public final class Restore {
           "Expected the ownership object '%s', but found %s. Check that LISTGUARD_BUCKET is the cluster's bucket and that no other restore runs, then try again"
               .formatted(takeover.getOwnershipKey(), ownerKeys));
     }
+    new UnfinishedUploads(connection, takeover).endUploads(selector);
     return takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+  }
+
+  /** Returns those of {@code keys} that are the natural keys of files with another object. */
+  private static Set<String> selectPendingKeys(Path file, Set<String> keys) throws IOException {
+    Set<String> selected = new HashSet<>();
+    Map<Long, String> prefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
+    BackupReader.readFile(
+        file,
+        page -> {
+          for (BackupSlot slot : page.getSlotsList()) {
+            String key = prefixes.get(page.getDirectoryId()) + slot.getName();
+            Entry entry = slot.getEntry();
+            if (entry.hasDirectory()) {
+              prefixes.put(entry.getDirectory().getDirectoryId(), key + "/");
+            } else if (entry.hasFile()
+                && keys.contains(key)
+                && !entry.getFile().getObjectKey().equals(key)) {
+              selected.add(key);
+            }
+          }
+        });
+    return selected;
+  }
+
+  /** Returns the keys of the unreferenced objects that the old cluster would have deleted. */
+  private Set<String> selectOwnedKeys(Path file) throws IOException {
+    Set<String> ownedKeys = new HashSet<>();
+    BackupReader.readFile(
+        file,
+        page ->
+            page.getRows().getOwnedKeysList().stream()
+                .filter(key -> bucket.findUnreferenced(key) != null)
+                .forEach(ownedKeys::add));
+    return ownedKeys;
   }
 
   private void comparePages(Path file) throws IOException {
@@ -103,6 +145,9 @@ public final class Restore {
     BackupReader.readFile(
         file,
         page -> {
+          if (page.hasRows()) {
+            return;
+          }
           DirectoryRestore directory = incomplete.get(page.getDirectoryId());
           if (directory == null) {
             throw new IOException(file + " has no entry for directory " + page.getDirectoryId());
@@ -130,18 +175,20 @@ public final class Restore {
     };
   }
 
-  private void finishRestore(String clusterId) throws IOException {
-    bucket.listObjects(BackupSupport.STAGING_PREFIX).forEach(bucket::addUnreferenced);
+  private void finishDirectories() throws IOException {
+    bucket.addStagingObjects();
     runBottomUp(List.of(root), DirectoryRestore::restoreDisplacedFiles);
     runBottomUp(List.of(root), DirectoryRestore::dropEmptyEntriesIfRemoved);
     runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
+  }
 
+  private void finishRestore(String clusterId, Set<String> ownedKeys) throws IOException {
     RestoredDirectory lostAndFound =
         rootTarget.resolveChild("lost+found-" + clusterId, Entry.getDefaultInstance());
     for (ObjectSummary object : bucket.getUnreferenced()) {
       tasks.startTask(
           () -> {
-            keepUnreferenced(object.key(), lostAndFound);
+            keepUnreferenced(object, ownedKeys.contains(object.key()), lostAndFound);
             return List.of();
           });
     }
@@ -166,14 +213,21 @@ public final class Restore {
     tasks.awaitTasks();
   }
 
-  private void keepUnreferenced(String key, RestoredDirectory lostAndFound) throws IOException {
-    ObjectHead head = connection.callStore(store -> store.headObject(key));
-    if (!BackupSupport.isWrittenByListGuard(head)) {
+  private void keepUnreferenced(ObjectSummary object, boolean owned, RestoredDirectory lostAndFound)
+      throws IOException {
+    String key = object.key();
+    ObjectHead head = bucket.findHead(object).orElse(null);
+    if (head == null) {
+      return;
+    }
+    boolean released =
+        (owned || bucket.isSourceKey(key)) && !bucket.isWrittenAfterBackup(head.summary());
+    if (!released && !BackupSupport.isWrittenByListGuard(head)) {
       report.accept(new Difference(Difference.Kind.HIDDEN, "/" + key, key));
       return;
     }
-    String name = createOrphanName(key);
-    boolean isMarker = key.endsWith("/");
+    boolean isMarker = key.endsWith("/") || key.endsWith(DirectoryMarkers.LEGACY_SUFFIX);
+    String name = createOrphanName(key) + (key.endsWith(DirectoryMarkers.LEGACY_SUFFIX) ? "_" : "");
     if (isMarker) {
       lostAndFound.resolveChild(name, Entry.getDefaultInstance()).adoptMarker(head.summary());
     } else {

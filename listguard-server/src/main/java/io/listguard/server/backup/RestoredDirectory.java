@@ -27,6 +27,7 @@ final class RestoredDirectory {
   private int pageBytes;
   private volatile long id;
   private volatile boolean changed;
+  private volatile boolean replaced;
 
   private RestoredDirectory(
       BackupConnection connection, @Nullable RestoredDirectory parent, String name, Entry entry) {
@@ -62,7 +63,7 @@ final class RestoredDirectory {
     return id != 0;
   }
 
-  /** Records that the bucket has lost something that the backup has at or under this directory. */
+  /** Records that the bucket has lost a file that the backup has at or under this directory. */
   void recordRemoval() {
     changed = true;
     if (parent != null) {
@@ -70,9 +71,19 @@ final class RestoredDirectory {
     }
   }
 
-  /** Returns whether this directory or an ancestor has lost something and has kept nothing. */
-  boolean isRemoved() {
-    return !isCreated() && (changed || requireNonNull(parent).isRemoved());
+  /** Returns whether the directory has lost a file, and has kept nothing so far. */
+  boolean isEmptied() {
+    return changed && !isCreated();
+  }
+
+  /** Records that a client has put a file in the place of this directory. */
+  void recordReplacement() {
+    replaced = true;
+  }
+
+  /** Returns whether this directory or an ancestor was replaced, and has kept nothing so far. */
+  boolean isReplaced() {
+    return !isCreated() && (replaced || requireNonNull(parent).isReplaced());
   }
 
   synchronized void createIfAbsent() throws IOException {

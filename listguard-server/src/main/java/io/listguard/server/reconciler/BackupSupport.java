@@ -1,14 +1,12 @@
 package io.listguard.server.reconciler;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -16,13 +14,11 @@ import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
-import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Removal;
@@ -50,33 +46,8 @@ public final class BackupSupport {
         || head.metadata().userMetadata().containsKey(ObjectWriter.STAMP_NAME);
   }
 
-  /** Sets the cutoffs of {@code header}, whose timestamp was taken before this call. */
-  public CompletableFuture<Void> addCutoffs(BackupHeader.Builder header) {
-    long marginSeconds = context.config().clockMargin().toSeconds() + 1;
-    long requestSeconds = context.config().longestRequest().toSeconds() + marginSeconds;
-    return context
-        .store()
-        .readClock()
-        .thenAccept(now -> header.setCutoffEpochSecond(now.getEpochSecond() + marginSeconds))
-        .thenCompose(
-            unused ->
-                context
-                    .rows()
-                    .scanRows(
-                        context.schema().getPartitions(),
-                        Table.CLAIM.newKey(),
-                        rows -> {
-                          for (StoredRow row : rows) {
-                            long cutoff =
-                                row.parse(Claim.parser()).getDeadlineEpochSecond() + requestSeconds;
-                            if (cutoff > header.getCutoffEpochSecond()) {
-                              ClaimRows.parseClaims(row)
-                                  .keySet()
-                                  .forEach(key -> header.putCutoffsByKey(key, cutoff));
-                            }
-                          }
-                          return completedFuture(true);
-                        }));
+  public BackupRows getRows() {
+    return new BackupRows(context);
   }
 
   public CompletableFuture<Takeover> beginRestore(String backupId) {

@@ -33,7 +33,11 @@ record ClaimAttempt(String key, Claim claim, FileEntry source, Consumer<Transact
     RowAddress owned = context.schema().locateOwned(key);
     return new ClaimAttempt(
         key,
-        Claim.newBuilder().setId(context.recorder().createToken()).setWrite(write).build(),
+        Claim.newBuilder()
+            .setId(
+                CopyOrigin.ofFile(slot.getEntry()).createClaimId(context.scheduler().getRandom()))
+            .setWrite(write)
+            .build(),
         slot.getEntry().getFile(),
         change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
   }

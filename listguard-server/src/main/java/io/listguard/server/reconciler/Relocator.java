@@ -206,7 +206,9 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
     private void moveToStagingKey(PendingSlot file) {
       addAttempt(
           new StagingKeys(context.config().incarnation())
-              .createUnleasedKey(context.scheduler().getRandom()),
+              .createUnleasedKey(
+                  CopyOrigin.ofFile(view.getSlot(file.name()).getEntry()),
+                  context.scheduler().getRandom()),
           file);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.StagingKeySuffix;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
@@ -21,6 +22,9 @@ record StagingKeys(long incarnation) {
 
   private static final Pattern FORMAT =
       Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)" + StagingKeySuffix.PATTERN);
+
+  private static final Pattern UNLEASED_FORMAT =
+      Pattern.compile(".{1,64}-" + NO_LEASE + "-" + StagingKeySuffix.PATTERN);
 
   static boolean isStagingKey(String key) {
     return key.startsWith(PREFIX);
@@ -41,8 +45,17 @@ record StagingKeys(long incarnation) {
         + "-";
   }
 
-  String createUnleasedKey(RandomGenerator random) {
-    return getLeasePrefix(NO_LEASE) + StagingKeySuffix.createSuffix(random, null);
+  String createUnleasedKey(CopyOrigin origin, RandomGenerator random) {
+    return getLeasePrefix(NO_LEASE)
+        + HexFormat.of().toHexDigits(origin.hash())
+        + HexFormat.of().toHexDigits(random.nextInt());
+  }
+
+  /** Returns the hash of the origin in an unleased key of any cluster. */
+  static Optional<Long> parseUnleasedKey(String key) {
+    return isStagingKey(key) && UNLEASED_FORMAT.matcher(key).matches()
+        ? Optional.of(StagingKeySuffix.parseRandomPart(key))
+        : Optional.empty();
   }
 
   /** Returns the lease id in {@code key}, or nothing if it is no staging key of this cluster. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What the queried shards of a directory held at one timestamp.
  *
  * @param merged whether the store's listing counts for names whose slot holds nothing
+ * @param importTimestamp when the directory stopped being merged, even after the read; or 0
  * @param version a timestamp, at most the read's, after which none of these shards changed up to
  *     the read's
  * @param slotCount the current number of entries and tombstones in these shards, as an estimate
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record DirectoryRead(
     boolean merged,
+    long importTimestamp,
     long version,
     long slotCount,
     List<NamedSlot> slots,

@@ -276,6 +276,7 @@ public final class DirectoryReader {
     boolean merged = ShardRows.isMerged(directoryId, results.get(0).getHeader(), timestamp);
     return new DirectoryRead(
         merged,
+        results.get(0).getHeader().getImportTimestamp(),
         Math.min(lastChange, timestamp),
         slotCount,
         slots,

@@ -160,6 +160,14 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   FileEntry.Builder stageObject(
       UploadLease lease, String content, @Nullable NamespacePath boundPath) {
+    String key = createStagingKey(lease, boundPath);
+    return FileEntry.newBuilder()
+        .setObjectKey(key)
+        .setLength(content.length())
+        .setEtag(bucket.putObject(key, content));
+  }
+
+  String createStagingKey(UploadLease lease, @Nullable NamespacePath boundPath) {
     String key = lease.getKeyPrefix() + StagingKeySuffix.createSuffix(world.getRandom(), boundPath);
     if (boundPath != null) {
       if (!directoryIds.containsKey(boundPath.getParent())) {
@@ -167,10 +175,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
       }
       key += StagingKeySuffix.formatDirectoryId(directoryIds.get(boundPath.getParent()));
     }
-    return FileEntry.newBuilder()
-        .setObjectKey(key)
-        .setLength(content.length())
-        .setEtag(bucket.putObject(key, content));
+    return key;
   }
 
   @CanIgnoreReturnValue

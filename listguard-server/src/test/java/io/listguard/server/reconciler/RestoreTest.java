@@ -329,7 +329,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     restoreBackup(file);
     assertThat(differences)
         .map(difference -> difference.kind() + " " + difference.objectKey())
-        .containsExactlyInAnyOrder("HIDDEN foreign", "ORPHANED d/removed");
+        .containsExactlyInAnyOrder("ORPHANED foreign", "ORPHANED d/removed");
     assertThat(readNamespace()).containsOnlyKeys("d/", "d/kept", "d/replaced");
     checkConvergence(stored);
   }

@@ -199,6 +199,21 @@ public final class TestBucket {
     return etag;
   }
 
+  /** Writes an object whose ETag is not the MD5 of its content, unlike that of its copy. */
+  public String putObjectInParts(String key, String content, ObjectMetadata metadata) {
+    boolean wasFaulty = faulty;
+    setFaulty(false);
+    var upload = awaitRequest(bucket -> bucket.createUpload(key, metadata, null));
+    var part =
+        awaitRequest(
+            bucket -> bucket.uploadPart(upload, 1, StandardCharsets.UTF_8.encode(content), null));
+    String etag = awaitRequest(bucket -> bucket.completeUpload(upload, List.of(part), null));
+    setFaulty(wasFaulty);
+    contentsByEtag.put(part.etag(), content);
+    contentsByEtag.put(etag, content);
+    return etag;
+  }
+
   public void deleteObject(String key) {
     awaitRequest(bucket -> bucket.deleteObject(key, null));
   }

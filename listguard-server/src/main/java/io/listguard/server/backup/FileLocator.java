@@ -1,0 +1,104 @@
+package io.listguard.server.backup;
+
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.BackupSupport;
+import io.listguard.server.reconciler.CopyOrigin;
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the object that has the bytes of a backup's file now. The reconciler may have copied a file
+ * that was not at its natural key: to that key, directly or through a staging key.
+ */
+record FileLocator(BucketContents bucket) {
+  /** Returns the entry for a file that was at the key of {@code object}. */
+  Entry followObject(Entry file, ObjectSummary object) throws IOException {
+    // A backup can have a switch to a copy that was made after its timestamp.
+    boolean rewritten =
+        object.lastModified().getEpochSecond() > file.getFile().getCopyEpochSecond()
+            && bucket.isWrittenAfterBackup(object);
+    return !rewritten && hasContent(object, file.getFile())
+        ? switchToObject(file, object)
+        : toFile(object);
+  }
+
+  /**
+   * Returns the entry for a file that was waiting for its copy, or null if it is gone.
+   *
+   * @param object is at the file's natural key
+   */
+  @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object) throws IOException {
+    Entry source = findSource(file);
+    if (object == null) {
+      return source;
+    }
+    boolean later = bucket.isWrittenAfterBackup(object);
+    if (!later && bucket.isSourceKey(object.key())) {
+      return source;
+    }
+    // The usual case needs no request: the copy was made, and its source was deleted.
+    if (source == null && hasContent(object, file.getFile())) {
+      return switchToObject(file, object);
+    }
+    Optional<ObjectHead> copy = bucket.findHead(object).filter(BackupSupport::isWrittenByListGuard);
+    if (copy.isPresent() && isCopyOf(file, copy.get(), source == null && !later)) {
+      return switchToObject(file, object);
+    }
+    // Another producer's object only blocks the copy, as it did in the old cluster.
+    return later && (copy.isPresent() || source == null) ? toFile(object) : source;
+  }
+
+  private boolean isCopyOf(Entry file, ObjectHead copy, boolean hasNoOtherObject) {
+    return copy.summary().size() == file.getFile().getLength()
+        && (bucket.hasCopyOrigins()
+            ? CopyOrigin.ofFile(file).matchesStamp(copy)
+            : hasNoOtherObject || hasContent(copy.summary(), file.getFile()));
+  }
+
+  private @Nullable Entry findSource(Entry file) {
+    ObjectSummary staged = bucket.takeStagedCopy(CopyOrigin.ofFile(file));
+    if (staged != null) {
+      return switchToObject(file, staged);
+    }
+    FileEntry backedUp = file.getFile();
+    ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
+    if (backedUp.getObjectKey().isEmpty() || (source != null && hasContent(source, backedUp))) {
+      return file;
+    }
+    staged = bucket.hasCopyOrigins() ? null : bucket.takeStagedCopy(backedUp.getEtag());
+    return staged == null ? null : switchToObject(file, staged);
+  }
+
+  private static boolean hasContent(ObjectSummary object, FileEntry file) {
+    return object.etag().equals(file.getEtag())
+        || object.etag().equals(file.getObjectEtag())
+        || (object.size() == 0 && file.getLength() == 0);
+  }
+
+  static Entry toFile(ObjectSummary object) {
+    return StoreView.toFile(object, ObjectMetadata.EMPTY);
+  }
+
+  /** Keeps the attributes of {@code file}. At a staging key, the ETag marks a reconciler's copy. */
+  private static Entry switchToObject(Entry file, ObjectSummary object) {
+    boolean redundantEtag =
+        object.etag().equals(file.getFile().getEtag())
+            && CopyOrigin.ofStagingKey(object.key()).isEmpty();
+    long second = object.lastModified().getEpochSecond();
+    Entry.Builder switched = file.toBuilder();
+    switched
+        .getFileBuilder()
+        .setObjectKey(object.key())
+        .setObjectEtag(redundantEtag ? "" : object.etag());
+    if (!object.key().equals(file.getFile().getObjectKey())) {
+      switched.getFileBuilder().setCopyEpochSecond(second);
+    }
+    return switched.build();
+  }
+}
