@@ -76,9 +76,7 @@ final class BucketContents {
     }
     boolean laterIfCopy =
         claimCutoff == null ? second >= header.getStartEpochSecond() : second > claimCutoff;
-    return laterIfCopy == laterIfForeign || !isWrittenByListGuard(object)
-        ? laterIfForeign
-        : laterIfCopy;
+    return (laterIfCopy != laterIfForeign && isWrittenByListGuard(object)) ? laterIfCopy : laterIfForeign;
   }
 
   boolean isWrittenByListGuard(ObjectSummary object) throws IOException {

@@ -251,7 +251,7 @@ class RestoreModelTest {
                       !hidden
                           || shadowed
                           || content.startsWith(DIRECT_CONTENT_PREFIX)
-                          || workload.hasDirectWriter && restored.containsKey(key + "/"))
+                          || (workload.hasDirectWriter && restored.containsKey(key + "/")))
                   .as("hidden object %s", key)
                   .isTrue();
               if (hidden || (shadowed && !isSource(key, restored))) {
