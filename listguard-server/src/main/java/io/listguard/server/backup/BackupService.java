@@ -81,6 +81,8 @@ public final class BackupService {
           tokens.importTokens(request.getRestoreTokens()).thenApply(unused -> response);
       case WRITE_PAGE ->
           reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);
+      case RESTORE_ROWS ->
+          reconciler.writeRows(request.getRestoreRows()).thenApply(unused -> response);
       case FINISH_RESTORE -> reconciler.finishRestore().thenApply(unused -> response);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
@@ -198,6 +200,8 @@ public final class BackupService {
         BackupSlot.Builder slot = page.addSlotsBuilder().setName(named.getName());
         if (named.getSlot().hasEntry()) {
           slot.setEntry(named.getSlot().getEntry());
+        } else {
+          slot.setRemoval(named.getSlot().getRemoval().toByteString());
         }
       }
     }

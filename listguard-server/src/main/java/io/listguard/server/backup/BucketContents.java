@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
@@ -16,9 +17,11 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.reconciler.CopyOrigin;
+import io.listguard.server.transaction.proto.Removal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,10 +29,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The settled bucket, and those of its objects that no restored entry refers to yet. */
@@ -48,6 +54,8 @@ final class BucketContents {
 
   private final BackupConnection connection;
   private final BackupHeader header;
+  private final Map<String, RetainedKey> retainedObjects = new HashMap<>();
+  private final Map<String, RetainedKey> retainedPrefixes = new HashMap<>();
   private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
   private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
   private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
@@ -56,6 +64,51 @@ final class BucketContents {
   BucketContents(BackupConnection connection, BackupHeader header) {
     this.connection = connection;
     this.header = header;
+  }
+
+  /** Must precede every listing. */
+  void addRetained(RetainedKey retained) {
+    (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
+  }
+
+  /** Returns whether a retained tombstone of the backup hides {@code object}. */
+  boolean isRetained(ObjectSummary object) {
+    return covers(retainedObjects.get(object.key()), object)
+        || findRetainedPrefixes(object.key()).anyMatch(retained -> covers(retained, object));
+  }
+
+  /**
+   * Returns whether a directory at or above {@code prefix} was removed, so that it may be stale.
+   */
+  boolean isRemovedPrefix(String prefix) {
+    return findRetainedPrefixes(prefix).findAny().isPresent();
+  }
+
+  private Stream<RetainedKey> findRetainedPrefixes(String key) {
+    return IntStream.range(0, key.length())
+        .filter(end -> key.charAt(end) == '/')
+        .mapToObj(end -> retainedPrefixes.get(key.substring(0, end + 1)))
+        .filter(Objects::nonNull);
+  }
+
+  /** Returns whether only a stale listing can show {@code object}. */
+  private boolean isDeleted(ObjectSummary object) {
+    RetainedKey retained = retainedObjects.get(object.key());
+    return retained != null && retained.getVerified() && covers(retained, object);
+  }
+
+  private static boolean covers(@Nullable RetainedKey retained, ObjectSummary object) {
+    return retained != null && object.lastModified().getEpochSecond() <= retained.getEpochSecond();
+  }
+
+  /** Returns a tombstone's removal that hides what precedes the backup. */
+  ByteString createRemoval() {
+    return Removal.newBuilder()
+        .setKind(Removal.Kind.SUBTREE)
+        .setEarliestEpochSecond(header.getCutoffEpochSecond())
+        .setLatestEpochSecond(header.getCutoffEpochSecond())
+        .build()
+        .toByteString();
   }
 
   /** Returns whether the copies that were made since the backup name their origin. */
@@ -76,7 +129,9 @@ final class BucketContents {
     }
     boolean laterIfCopy =
         claimCutoff == null ? second >= header.getStartEpochSecond() : second > claimCutoff;
-    return (laterIfCopy != laterIfForeign && isWrittenByListGuard(object)) ? laterIfCopy : laterIfForeign;
+    return (laterIfCopy != laterIfForeign && isWrittenByListGuard(object))
+        ? laterIfCopy
+        : laterIfForeign;
   }
 
   boolean isWrittenByListGuard(ObjectSummary object) throws IOException {
@@ -127,6 +182,7 @@ final class BucketContents {
 
   Level listLevel(String prefix) throws IOException {
     ListPage listing = listAllPages(ListRequest.ofDirectory(prefix));
+    listing.objects().removeIf(this::isDeleted);
     Map<String, ObjectSummary> objects = new HashMap<>();
     listing
         .objects()

@@ -2,10 +2,13 @@ package io.listguard.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,8 @@ final class DirectoryRestore {
   private static final String SUCCESS_NAME = "_SUCCESS";
 
   /** What the backup and the bucket have at one name, apart from a directory. */
-  private record Candidates(String name, @Nullable Entry file, @Nullable ObjectSummary object) {}
+  private record Candidates(
+      String name, @Nullable Entry file, ByteString removal, @Nullable ObjectSummary object) {}
 
   private final RestoredDirectory target;
   private final BucketContents bucket;
@@ -44,11 +49,16 @@ final class DirectoryRestore {
   private final Set<String> markerKeysInBackup = new HashSet<>();
   private final Map<String, DirectoryRestore> subdirectories = new TreeMap<>();
   private final Map<String, Entry> files = new TreeMap<>();
-  private final Set<String> tombstones = new TreeSet<>();
+  private final Map<String, ByteString> tombstones = new TreeMap<>();
+  private final Map<String, ByteString> keptTombstones = new TreeMap<>();
   private final List<ObjectSummary> markers = new ArrayList<>();
   private final List<Candidates> displaced = new ArrayList<>();
   private final List<Candidates> withoutObject = new ArrayList<>();
   private final List<Candidates> atSubdirectories = new ArrayList<>();
+
+  /** Computes the directory as the backup has it, which few directories need. */
+  private Supplier<IndexedDirectory> backedUp = () -> IndexedDirectory.ROOT;
+
   private boolean mergedInBackup;
 
   /** False for a prefix under a backing prefix that may have only objects from after the backup. */
@@ -87,7 +97,7 @@ final class DirectoryRestore {
       } else if (entry.hasFile()) {
         files.put(slot.getName(), entry);
       } else {
-        tombstones.add(slot.getName());
+        tombstones.put(slot.getName(), slot.getRemoval());
       }
     }
   }
@@ -96,6 +106,7 @@ final class DirectoryRestore {
     var subdirectory =
         new DirectoryRestore(target.resolveChild(name, entry), entry, bucket, report);
     subdirectory.shadowed = shadowed;
+    subdirectory.backedUp = () -> backedUp.get().resolveChild(name, entry);
     subdirectories.put(name, subdirectory);
     return subdirectory;
   }
@@ -105,7 +116,9 @@ final class DirectoryRestore {
   }
 
   private boolean hasSlot(String name) {
-    return files.containsKey(name) || subdirectories.containsKey(name) || tombstones.contains(name);
+    return files.containsKey(name)
+        || subdirectories.containsKey(name)
+        || tombstones.containsKey(name);
   }
 
   private boolean isAdded(@Nullable ObjectSummary object) throws IOException {
@@ -142,14 +155,19 @@ final class DirectoryRestore {
     // If its marker is gone, the directory was deleted or renamed.
     emptyInBackup &= !markerKeysInBackup.contains(target.getPrefix());
     Set<String> names = new TreeSet<>(files.keySet());
-    List.of(subdirectories.keySet(), level.objects().keySet(), level.directoryNames())
+    List.of(
+            subdirectories.keySet(),
+            tombstones.keySet(),
+            level.objects().keySet(),
+            level.directoryNames())
         .forEach(names::addAll);
     for (String name : names) {
       ObjectSummary object = level.objects().get(name);
       if (staysMerged()
           && !hasSlot(name)
           && object != null
-          && level.directoryNames().contains(name)) {
+          && level.directoryNames().contains(name)
+          && !bucket.isRemovedPrefix(target.getPrefix() + name + "/")) {
         // The directory would hide the object without a report.
         discovered.add(addSubdirectory(name, StoreView.toDirectory(target.getPrefix() + name)));
       }
@@ -170,7 +188,9 @@ final class DirectoryRestore {
         subdirectory.shadowed |= file != null && (object != null || isDisplaced(name, file));
         Optional.ofNullable(level.legacyMarkers().get(name)).ifPresent(subdirectory.markers::add);
       }
-      decideOrDefer(new Candidates(name, files.get(name), object));
+      decideOrDefer(
+          new Candidates(
+              name, files.get(name), tombstones.getOrDefault(name, ByteString.EMPTY), object));
     }
     files.clear();
     tombstones.clear();
@@ -190,11 +210,19 @@ final class DirectoryRestore {
       }
     }
     for (Map.Entry<String, ObjectSummary> child : level.objects().entrySet()) {
-      if (!hasSlot(child.getKey()) && !bucket.isWrittenAfterBackup(child.getValue())) {
+      if (!hasSlot(child.getKey()) && wasInDirectory(child.getValue())) {
         files.put(child.getKey(), FileLocator.toFile(child.getValue()));
       }
     }
-    return level.marker().isPresent() && !bucket.isWrittenAfterBackup(level.marker().get());
+    return level.marker().isPresent() && wasInDirectory(level.marker().get());
+  }
+
+  private boolean wasInDirectory(ObjectSummary backingObject) throws IOException {
+    long cutoffSecond = backedUp.get().getCutoffSecond();
+    return (cutoffSecond == StoreRecords.NO_CUTOFF
+            || backingObject.lastModified().getEpochSecond() <= cutoffSecond)
+        && !bucket.isRetained(backingObject)
+        && !bucket.isWrittenAfterBackup(backingObject);
   }
 
   private boolean isDisplaced(String name, Entry file) {
@@ -280,6 +308,10 @@ final class DirectoryRestore {
       markers.forEach(bucket::addUnreferenced);
       return;
     }
+    for (Map.Entry<String, ByteString> tombstone : keptTombstones.entrySet()) {
+      ByteString removal = tombstone.getValue();
+      target.addTombstone(tombstone.getKey(), removal.isEmpty() ? bucket.createRemoval() : removal);
+    }
     target.flushSlots();
     for (ObjectSummary marker : markers) {
       target.adoptMarker(marker);
@@ -310,8 +342,13 @@ final class DirectoryRestore {
     } else if (file != null) {
       reportRemoval(candidates.name(), file);
     }
-    if (restored != null || (staysMerged() && (hasPrefix || object != null))) {
-      target.addSlot(candidates.name(), restored);
+    if (restored != null) {
+      target.addFile(candidates.name(), restored);
+    } else if (staysMerged()) {
+      keptTombstones.put(candidates.name(), candidates.removal());
+      if (hasPrefix || object != null) {
+        target.createIfAbsent();
+      }
     }
   }
 
@@ -322,7 +359,8 @@ final class DirectoryRestore {
       return object != null && isAdded(object) ? FileLocator.toFile(object) : null;
     }
     if (isDisplaced(candidates.name(), file)) {
-      return new FileLocator(bucket).locateDisplaced(file, object);
+      return new FileLocator(bucket)
+          .locateDisplaced(file, object, backedUp.get().getRenameSecond(file));
     }
     return object == null ? null : new FileLocator(bucket).followObject(file, object);
   }

@@ -32,9 +32,11 @@ record FileLocator(BucketContents bucket) {
    * Returns the entry for a file that was waiting for its copy, or null if it is gone.
    *
    * @param object is at the file's natural key
+   * @param renameSecond the store's date of the rename that took the file away from its key, or 0
    */
-  @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object) throws IOException {
-    Entry source = findSource(file);
+  @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object, long renameSecond)
+      throws IOException {
+    Entry source = findSource(file, renameSecond);
     if (object == null) {
       return source;
     }
@@ -61,15 +63,26 @@ record FileLocator(BucketContents bucket) {
             : hasNoOtherObject || hasContent(copy.summary(), file.getFile()));
   }
 
-  private @Nullable Entry findSource(Entry file) {
+  private @Nullable Entry findSource(Entry file, long renameSecond) {
     ObjectSummary staged = bucket.takeStagedCopy(CopyOrigin.ofFile(file));
     if (staged != null) {
       return switchToObject(file, staged);
     }
     FileEntry backedUp = file.getFile();
     ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
-    if (backedUp.getObjectKey().isEmpty() || (source != null && hasContent(source, backedUp))) {
+    if (backedUp.getObjectKey().isEmpty()
+        || (source != null && source.key().startsWith(BackupSupport.STAGING_PREFIX))) {
       return file;
+    }
+    // A rename takes along a direct overwrite that precedes it.
+    if (source != null
+        && (hasContent(source, backedUp)
+            || source.lastModified().getEpochSecond() <= renameSecond)) {
+      Entry.Builder renamed =
+          (hasContent(source, backedUp) ? switchToObject(file, source) : toFile(source))
+              .toBuilder();
+      renamed.getFileBuilder().setRenameEpochSecond(renameSecond);
+      return renamed.build();
     }
     staged = bucket.hasCopyOrigins() ? null : bucket.takeStagedCopy(backedUp.getEtag());
     return staged == null ? null : switchToObject(file, staged);
@@ -85,18 +98,27 @@ record FileLocator(BucketContents bucket) {
     return StoreView.toFile(object, ObjectMetadata.EMPTY);
   }
 
-  /** Keeps the attributes of {@code file}. At a staging key, the ETag marks a reconciler's copy. */
+  /** Returns the entry for an object that may be at a staging key. */
+  static Entry toOrphan(ObjectHead head) {
+    return switchToObject(StoreView.toFile(head.summary(), head.metadata()), head.summary());
+  }
+
+  /**
+   * Keeps the attributes of {@code file}. At a staging key, a stored ETag makes a copy read the
+   * store's.
+   */
   private static Entry switchToObject(Entry file, ObjectSummary object) {
     boolean redundantEtag =
         object.etag().equals(file.getFile().getEtag())
-            && CopyOrigin.ofStagingKey(object.key()).isEmpty();
+            && !object.key().startsWith(BackupSupport.STAGING_PREFIX);
     long second = object.lastModified().getEpochSecond();
     Entry.Builder switched = file.toBuilder();
     switched
         .getFileBuilder()
         .setObjectKey(object.key())
         .setObjectEtag(redundantEtag ? "" : object.etag());
-    if (!object.key().equals(file.getFile().getObjectKey())) {
+    if (!object.key().equals(file.getFile().getObjectKey())
+        || second > StoreView.getObjectSecond(file)) {
       switched.getFileBuilder().setCopyEpochSecond(second);
     }
     return switched.build();

@@ -12,9 +12,10 @@ import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.RestoredRows;
+import io.listguard.protocol.wire.RowPage;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.namespace.IndexedDirectory;
-import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.transaction.DirectoryIds;
 import java.io.IOException;
@@ -68,9 +69,10 @@ public final class Restore {
       BackupConnection connection, Path file, Consumer<Difference> report) throws IOException {
     var restore = new Restore(connection, BackupReader.verifyFile(file), report);
     String clusterId = restore.takeOverBucket(keys -> selectPendingKeys(file, keys));
+    restore.restoreRetainedTombstones(file);
     restore.comparePages(file);
     restore.finishDirectories();
-    restore.finishRestore(clusterId, restore.selectOwnedKeys(file));
+    restore.finishRestore(clusterId, restore.restoreOwnedKeys(file));
   }
 
   /** Leaves the root merged with the bucket, and gives the staging objects entries. */
@@ -129,15 +131,42 @@ public final class Restore {
   }
 
   /** Returns the keys of the unreferenced objects that the old cluster would have deleted. */
-  private Set<String> selectOwnedKeys(Path file) throws IOException {
-    Set<String> ownedKeys = new HashSet<>();
+  private Set<String> restoreOwnedKeys(Path file) throws IOException {
+    Set<String> unreferencedKeys = new HashSet<>();
     BackupReader.readFile(
         file,
-        page ->
-            page.getRows().getOwnedKeysList().stream()
-                .filter(key -> bucket.findUnreferenced(key) != null)
-                .forEach(ownedKeys::add));
-    return ownedKeys;
+        page -> {
+          List<String> keys = page.getRows().getOwnedKeysList();
+          keys.stream()
+              .filter(key -> bucket.findUnreferenced(key) != null)
+              .forEach(unreferencedKeys::add);
+          if (!keys.isEmpty()) {
+            tasks.startTask(
+                () -> {
+                  sendRows(page.getRows());
+                  return List.of();
+                });
+          }
+        });
+    tasks.awaitTasks();
+    return unreferencedKeys;
+  }
+
+  private void restoreRetainedTombstones(Path file) throws IOException {
+    BackupReader.readFile(
+        file,
+        page -> {
+          if (page.getRows().getRetainedKeysCount() > 0) {
+            page.getRows().getRetainedKeysList().forEach(bucket::addRetained);
+            sendRows(page.getRows());
+          }
+        });
+  }
+
+  private void sendRows(RowPage page) throws IOException {
+    var rows =
+        RestoredRows.newBuilder().setPage(page).setCutoffEpochSecond(header.getCutoffEpochSecond());
+    connection.sendRequest(BackupRequest.newBuilder().setRestoreRows(rows));
   }
 
   private void comparePages(Path file) throws IOException {
@@ -231,7 +260,7 @@ public final class Restore {
     if (isMarker) {
       lostAndFound.resolveChild(name, Entry.getDefaultInstance()).adoptMarker(head.summary());
     } else {
-      lostAndFound.addSlot(name, StoreView.toFile(head.summary(), head.metadata()));
+      lostAndFound.addFile(name, FileLocator.toOrphan(head));
     }
     String path = "/" + lostAndFound.getPrefix() + name + (isMarker ? "/" : "");
     report.accept(new Difference(Difference.Kind.ORPHANED, path, key));

@@ -3,6 +3,7 @@ package io.listguard.server.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
@@ -100,13 +101,20 @@ final class RestoredDirectory {
     }
   }
 
-  /** Buffers a file, or a tombstone if {@code entry} is null, until {@link #flushSlots}. */
-  synchronized void addSlot(String slotName, @Nullable Entry entry) throws IOException {
+  /** Buffers a file until {@link #flushSlots}. */
+  void addFile(String slotName, Entry entry) throws IOException {
+    addSlot(BackupSlot.newBuilder().setName(slotName).setEntry(entry).build());
+  }
+
+  /** Buffers a tombstone until {@link #flushSlots}. */
+  void addTombstone(String slotName, ByteString removal) throws IOException {
+    addSlot(BackupSlot.newBuilder().setName(slotName).setRemoval(removal).build());
+  }
+
+  private synchronized void addSlot(BackupSlot slot) throws IOException {
     createIfAbsent();
-    BackupSlot.Builder slot = BackupSlot.newBuilder().setName(slotName);
-    BackupSlot built = (entry == null ? slot : slot.setEntry(entry)).build();
-    pageBytes += built.getSerializedSize();
-    if (page.addSlots(built).getSlotsCount() == MAX_PAGE_SLOTS || pageBytes >= MAX_PAGE_BYTES) {
+    pageBytes += slot.getSerializedSize();
+    if (page.addSlots(slot).getSlotsCount() == MAX_PAGE_SLOTS || pageBytes >= MAX_PAGE_BYTES) {
       flushSlots();
     }
   }

@@ -2,24 +2,30 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Table;
+import io.listguard.server.transaction.Transaction;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Reads the reconciler's rows for a backup. They have no history, so they follow its snapshot. */
+/** The reconciler's rows in a backup. They have no history, so they are read after its snapshot. */
 public final class BackupRows {
   private static final int PAGE_SIZE = 4096;
 
@@ -119,7 +125,8 @@ public final class BackupRows {
           ErrorCode.INVALID_ARGUMENT,
           "cursor.partition " + cursor.getPartition() + " is not below " + partitionCount);
     }
-    KeyBuilder table = Table.OWNED_OBJECT.newKey();
+    KeyBuilder table =
+        (cursor.getRetained() ? Table.RETAINED_TOMBSTONE : Table.OWNED_OBJECT).newKey();
     ByteString start = table.build().concat(cursor.getStartKey());
     return context
         .rows()
@@ -139,6 +146,9 @@ public final class BackupRows {
               } else {
                 next.clearStartKey().setPartition(cursor.getPartition() + 1);
               }
+              if (next.getPartition() == partitionCount && !cursor.getRetained()) {
+                next.setPartition(0).setRetained(true);
+              }
               if (next.getPartition() < partitionCount) {
                 page.setNextRequest(request.toBuilder().setCursor(next));
               }
@@ -146,9 +156,57 @@ public final class BackupRows {
             });
   }
 
+  /** Writes the rows of {@code keys}, whose retention starts again. */
+  CompletableFuture<Void> restoreRetained(List<RetainedKey> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(null);
+    }
+    Transaction transaction = context.index().beginTransaction();
+    for (RetainedKey retained : keys) {
+      RowAddress address =
+          retained.getPrefix()
+              ? context.schema().locateRetainedPrefix(retained.getKey())
+              : context.schema().locateRetainedObject(retained.getKey());
+      address.put(
+          transaction,
+          RetainedTombstone.newBuilder()
+              .setEpochSecond(retained.getEpochSecond())
+              .setVerified(retained.getVerified())
+              .setCreatedTimestamp(context.index().getLatestTimestamp())
+              .build());
+    }
+    return transaction.commit().thenRun(() -> {});
+  }
+
+  /**
+   * Retains a tombstone for each of {@code ownedKeys} whose object the old cluster has deleted,
+   * since no claim of this cluster will. An object that exists may have been left to a merged
+   * directory.
+   */
+  CompletableFuture<Void> retainDeleted(List<String> ownedKeys, long cutoffSecond) {
+    return context
+        .rows()
+        .findRows(ownedKeys, context.schema()::locateOwned)
+        .thenCompose(
+            restored ->
+                Futures.filterAll(
+                    ownedKeys.stream().filter(key -> !restored.containsKey(key)).toList(),
+                    key -> context.probe().findHead(key).thenApply(Optional::isEmpty)))
+        .thenCompose(
+            deleted -> context.retained().retainObjects(Maps.toMap(deleted, key -> cutoffSecond)));
+  }
+
+  /** Both tables spell their keys alike. */
   private static void addRow(RowPage.Builder page, StoredRow row) {
-    String key = Rows.getText(row.address().key(), 0).replace("\0", "");
-    if (StagingKeys.isNaturalKey(key)) {
+    String key = Schema.getRetainedKey(row);
+    if (Table.RETAINED_TOMBSTONE.contains(row.address().key())) {
+      RetainedTombstone tombstone = RetainedTombstones.parse(row);
+      page.addRetainedKeysBuilder()
+          .setKey(key)
+          .setPrefix(Schema.isRetainedPrefix(row))
+          .setEpochSecond(tombstone.getEpochSecond())
+          .setVerified(tombstone.getVerified());
+    } else if (StagingKeys.isNaturalKey(key)) {
       page.addOwnedKeys(key);
     }
   }

@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.RestoredPage;
+import io.listguard.protocol.wire.RestoredRows;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
@@ -18,6 +19,7 @@ import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
+import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
 import io.listguard.server.transaction.proto.NamedSlot;
@@ -58,6 +60,16 @@ public final class BackupSupport {
     return takeover.finishRestore();
   }
 
+  public CompletableFuture<Void> writeRows(RestoredRows rows) {
+    return takeover
+        .requireUnfinishedRestore()
+        .thenCompose(unused -> getRows().restoreRetained(rows.getPage().getRetainedKeysList()))
+        .thenCompose(
+            unused ->
+                getRows()
+                    .retainDeleted(rows.getPage().getOwnedKeysList(), rows.getCutoffEpochSecond()));
+  }
+
   /**
    * Writes the slots that no earlier attempt wrote, and returns the id of the subdirectory or 0.
    */
@@ -93,7 +105,7 @@ public final class BackupSupport {
       transaction.requireVersion(key, existing.getSlot().getVersion());
       Entry entry =
           existing.getSlot().getVersion() == 0
-              ? writeSlot(transaction, key, restored.getEntry(), directoryNumber)
+              ? writeSlot(transaction, key, restored, directoryNumber)
               : existing.getSlot().getEntry();
       if (entry.getKindCase() != restored.getEntry().getKindCase()
           || !entry.getFile().getObjectKey().equals(restored.getEntry().getFile().getObjectKey())) {
@@ -129,7 +141,8 @@ public final class BackupSupport {
   }
 
   private Entry writeSlot(
-      Transaction transaction, SlotKey key, Entry restored, long directoryNumber) {
+      Transaction transaction, SlotKey key, BackupSlot slot, long directoryNumber) {
+    Entry restored = slot.getEntry();
     Entry.Builder entry = restored.toBuilder();
     if (restored.hasDirectory()) {
       boolean backed = !restored.getDirectory().getBackingPrefix().isEmpty();
@@ -138,7 +151,7 @@ public final class BackupSupport {
       PathResolver.putLink(transaction, id, key);
       queueMarkerTask(transaction, id);
     } else if (!restored.hasFile()) {
-      transaction.putTombstone(key, Removal.getDefaultInstance());
+      transaction.putTombstone(key, Rows.parse(Removal.parser(), slot.getRemoval()));
       return restored;
     } else if (!restored.getFile().getObjectKey().isEmpty()) {
       context.recorder().recordChange(transaction, new NamespaceChange.Adopted(key, restored));

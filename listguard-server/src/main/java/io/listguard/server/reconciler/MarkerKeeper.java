@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.Marker;
@@ -190,7 +191,10 @@ final class MarkerKeeper {
                                 source,
                                 observedNanos,
                                 new StagingKeys(context.config().incarnation())
-                                    .createUnleasedKey(context.scheduler().getRandom()));
+                                    .createUnleasedKey(
+                                        CopyOrigin.ofFile(
+                                            Entry.newBuilder().setFile(toSource(source)).build()),
+                                        context.scheduler().getRandom()));
                           }
                           var changes = new ChangeBatch(context.index());
                           if (available) {

@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,10 @@ final class ObjectWriter {
 
   /** {@code deadlineLimiter} is applied to each change, because a task can outlast a takeover. */
   ObjectWriter(
-      Scheduler scheduler, ObjectStore store, Function<@Nullable Instant, Instant> deadlineLimiter, long maxSingleCopyBytes) {
+      Scheduler scheduler,
+      ObjectStore store,
+      Function<@Nullable Instant, Instant> deadlineLimiter,
+      long maxSingleCopyBytes) {
     this.scheduler = scheduler;
     this.store = store;
     this.deadlineLimiter = deadlineLimiter;
@@ -158,7 +160,8 @@ final class ObjectWriter {
           key,
           putCondition,
           mode ->
-              store.putObject(key, ByteBuffer.allocate(0), metadata, deadlineLimiter.apply(deadline), mode));
+              store.putObject(
+                  key, ByteBuffer.allocate(0), metadata, deadlineLimiter.apply(deadline), mode));
     }
     if (!attempt.claim().getFenced()) {
       return store
@@ -171,7 +174,9 @@ final class ObjectWriter {
         mode ->
             sendCopy(
                 attempt,
-                source -> store.copyObject(source, key, metadata, deadlineLimiter.apply(deadline), mode)));
+                source ->
+                    store.copyObject(
+                        source, key, metadata, deadlineLimiter.apply(deadline), mode)));
   }
 
   /** Names the source's version by its ETag or, if the store cannot compare that, by its date. */
@@ -276,7 +281,8 @@ final class ObjectWriter {
   }
 
   private CompletableFuture<Void> sendDelete(ClaimAttempt attempt, @Nullable String expectedEtag) {
-    return store.deleteObject(attempt.key(), deadlineLimiter.apply(getDeadline(attempt)), expectedEtag);
+    return store.deleteObject(
+        attempt.key(), deadlineLimiter.apply(getDeadline(attempt)), expectedEtag);
   }
 
   private CompletableFuture<String> copyParts(ClaimAttempt attempt, MultipartUpload upload) {
@@ -306,7 +312,9 @@ final class ObjectWriter {
                 createObject(
                     upload.key(),
                     completionCondition,
-                    mode -> store.completeUpload(upload, parts, deadlineLimiter.apply(deadline), mode)));
+                    mode ->
+                        store.completeUpload(
+                            upload, parts, deadlineLimiter.apply(deadline), mode)));
   }
 
   /** Aborts the unfinished uploads under {@code prefix} that {@code isAbandoned} selects. */

@@ -1,6 +1,7 @@
 package io.listguard.server.reconciler;
 
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.server.admin.TokenRegistry;
@@ -53,7 +54,9 @@ final class FixtureBackupConnection implements BackupConnection {
 
   @Override
   public <T> T callStore(Function<ObjectStore, CompletableFuture<T>> request) {
-    return fixture.get().bucket.awaitRequest(request);
+    var world = fixture.get().world;
+    ObjectStore store = fixture.get().bucket.connect(world);
+    return world.await(request.apply(new RetryingObjectStore(store, world, Duration.ofMinutes(1))));
   }
 
   @Override

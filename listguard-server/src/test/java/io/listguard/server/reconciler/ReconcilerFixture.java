@@ -180,7 +180,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   @CanIgnoreReturnValue
   @Override
-  protected Target resolveTarget(String path) {
+  public Target resolveTarget(String path) {
     Target target = super.resolveTarget(path);
     directoryIds.put(NamespacePath.parse(path).getParent(), target.getParent().getDirectoryId());
     return target;

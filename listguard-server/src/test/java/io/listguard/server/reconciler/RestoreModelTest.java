@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
@@ -35,6 +36,7 @@ class RestoreModelTest {
   private ReconcilerFixture fixture;
   private RandomGenerator random;
   private RestoreWorkload workload;
+  private List<ObjectSummary> staleObjects = List.of();
   private final FixtureBackupConnection connection = new FixtureBackupConnection(() -> fixture);
   private final List<Difference> differences = new ArrayList<>();
   private final Map<String, Node> backedUpNodes = new TreeMap<>();
@@ -53,15 +55,22 @@ class RestoreModelTest {
     workload = new RestoreWorkload(fixture, random);
     try {
       Path file = directory.resolve("backup");
-      runOldCluster(file);
+      staleObjects = runOldCluster(file);
+      boolean staleDuringRestore = random.nextBoolean();
+      fixture.bucket.setStaleObjects(staleDuringRestore ? staleObjects : List.of());
       restoreBackup(file);
+      fixture.bucket.setStaleObjects(staleObjects);
       Multiset<String> storedContents = getStoredContents();
       Map<String, String> restored = readNamespace();
       checkUnchangedNodes(restored);
       checkNothingReappears(restored);
+      fixture.bucket.setStaleObjects(List.of());
       checkConvergence(storedContents);
-      checkUnchangedNodes(readNamespace());
       checkObjectAttributes();
+      fixture.bucket.setStaleObjects(staleObjects);
+      restored = readNamespace();
+      checkUnchangedNodes(restored);
+      checkNothingReappears(restored);
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "Seed %d: %s%n%s%n%s%n%s"
@@ -75,7 +84,9 @@ class RestoreModelTest {
     }
   }
 
-  private void runOldCluster(Path file) throws IOException {
+  /** Returns objects that were deleted before the backup, for a stale replica to list. */
+  private List<ObjectSummary> runOldCluster(Path file) throws IOException {
+    List<ObjectSummary> deletedObjects = new ArrayList<>(fixture.bucket.getControl().listTruth(""));
     fixture.bucket.setFaulty(random.nextInt(3) == 0);
     workload.runSteps(random.nextInt(1, 16));
     waitRandomly();
@@ -86,6 +97,7 @@ class RestoreModelTest {
     workload.changedNodes.clear();
     workload.history.clear();
     workload.addLogLine("backup");
+    deletedObjects.removeAll(fixture.bucket.getControl().listTruth(""));
     boolean busy = random.nextInt(3) == 0;
     connection.beforePage =
         () -> {
@@ -98,6 +110,9 @@ class RestoreModelTest {
     workload.runSteps(random.nextInt(1 << random.nextInt(4)));
     waitRandomly();
     fixture.bucket.setFaulty(false);
+    deletedObjects.removeIf(
+        object -> workload.hasDirectWriter || object.key().startsWith(BucketOwnership.PREFIX));
+    return deletedObjects;
   }
 
   private void waitRandomly() {
@@ -206,10 +221,16 @@ class RestoreModelTest {
                       || (backedUp != null && backedUp.content().equals(content))
                       || workload.history.contains(Map.entry(key, content))
                       || content.startsWith(DIRECT_CONTENT_PREFIX)
-                      || (workload.hasDirectWriter && key.endsWith("/")))
+                      || (key.endsWith("/") && (workload.hasDirectWriter || isStalePrefix(key))))
               .as("'%s' with '%s' existed at or after the backup", key, content)
               .isTrue();
         });
+  }
+
+  /** A file that takes a directory's name replaces its tombstone, so none is retained for it. */
+  private boolean isStalePrefix(String prefix) {
+    return staleObjects.stream().anyMatch(object -> object.key().startsWith(prefix))
+        && workload.fileKeys.stream().anyMatch(key -> prefix.startsWith(key + "/"));
   }
 
   private boolean isSource(String objectKey, Map<String, String> namespace) {
@@ -251,7 +272,8 @@ class RestoreModelTest {
                       !hidden
                           || shadowed
                           || content.startsWith(DIRECT_CONTENT_PREFIX)
-                          || (workload.hasDirectWriter && restored.containsKey(key + "/")))
+                          || workload.uncertainNodes.stream()
+                              .anyMatch(node -> node.content().equals(content)))
                   .as("hidden object %s", key)
                   .isTrue();
               if (hidden || (shadowed && !isSource(key, restored))) {

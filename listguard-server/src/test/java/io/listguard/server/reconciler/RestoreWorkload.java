@@ -58,6 +58,9 @@ final class RestoreWorkload {
   /** Every key and content that the model has had. The caller clears it. */
   final Set<Map.Entry<String, String>> history = new HashSet<>();
 
+  /** The keys at which the model has had a file. */
+  final Set<String> fileKeys = new HashSet<>();
+
   final List<String> log = new ArrayList<>();
   final boolean hasDirectWriter;
 
@@ -231,6 +234,9 @@ final class RestoreWorkload {
 
   private void addNode(String key, Node node) {
     model.put(key, node);
+    if (!key.endsWith("/")) {
+      fileKeys.add(key);
+    }
     history.add(Map.entry(key, node.content()));
     markAncestorsChanged(key);
   }
