@@ -19,7 +19,7 @@
 | The reconciler reads the clock when it first sees the work (before) | Listings in between have no cutoff, and the cutoff was up to 3 s late. |
 | The mutation reads the clock | One more store request in every delete, and imported directories would stop working during a store outage. |
 | Timestamps of the index | They follow the sequencer's monotonic clock, which skips at most 5 s per failover, so they drift without bound. |
-| **An estimate from the last 16 readings** (chosen) | No request in the call. A reading is whole seconds, so one leaves 1 s of doubt. Readings 0.618 s out of phase narrow that to about 0.1 s (computed). |
+| **An estimate from earlier readings** (chosen) | No request in the call. A reading is whole seconds, so one leaves 1 s of doubt. Readings 0.618 s out of phase narrow that to about 0.1 s (computed). |
 
 ## The second of the call
 
@@ -50,7 +50,7 @@ So the hold first turns the directory's tombstones into retained ones (entry 157
 
 ## What the extended simulation then found
 
-Its first 500 seeds with direct writers (entry 200) showed four faults in the first version of this design:
+Its first 500 seeds with direct writers (entry 200) and the next 2,200 showed these faults in the first version of this design:
 
 | fault | fix |
 | --- | --- |
@@ -58,6 +58,15 @@ Its first 500 seeds with direct writers (entry 200) showed four faults in the fi
 | The deadline was chosen after the wait for permits, so a DELETE could follow its LIST by any time. One came 39 s later at 4 s of lag. | A claim needs an observation from within the request window. |
 | A directory kept only its last rename's date, so a second rename took in a direct write that followed the first. | It keeps eight, and a file takes the first after its object's date. |
 | A gateway delete under a tombstone answered 204, and the direct write that the tombstone hid was listed later. | It always retains a tombstone. After `mv a b`, one for `a/f` would have hidden `b/f`, so it does not apply in a renamed directory. |
+| A restarted node's only reading had taken 22 s, so its recursive delete covered an object written 22 s later. Keeping the last 16 readings also let slow ones displace good ones. | One range is narrowed by each reading. A node takes mutations only while it is at most 1.5 s wide. |
+| A file that was overwritten directly, renamed and then deleted left the newer version behind. | The release covers every version up to the rename's date. |
+| A version that a delete had kept as concurrent was hidden only by its slot, which a rename and a `mkdir` removed. | Its claim leaves a retained tombstone. |
+| A blocked destination kept a renamed file from following its replaced source. | It follows in that case too. |
+| A direct rewrite of ListGuard's own copy with other metadata was deleted after a rename, whose copy had the entry's attributes. | Only that copy's own date is released. |
+
+Two findings changed the contract instead. An object that was not in the namespace when its directory was renamed stays hidden at the old key, and is reported:
+showing it would bring back a renamed-away directory, and the same date is what hides an object that a lagging import missed. And a rewrite with the same bytes in the same second
+cannot be told from the original without a HEAD for every delete.
 
 ## What remains
 

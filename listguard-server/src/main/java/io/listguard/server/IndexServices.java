@@ -149,7 +149,10 @@ public final class IndexServices implements AutoCloseable {
       case RESOLVE -> resolveDirectory(request.getResolve());
       case MUTATION ->
           toReply(
-              namespace.mutate(request.getMutation(), principal.getTokenId()),
+              reconciler
+                  .checkStoreClock()
+                  .thenCompose(
+                      unused -> namespace.mutate(request.getMutation(), principal.getTokenId())),
               Response.Builder::setMutation);
       case LIST ->
           listings

@@ -1,13 +1,11 @@
 package io.listguard.server.namespace;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.transaction.DirectoryIds;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,7 +21,6 @@ public record IndexedDirectory(
     List<Long> pathIds,
     long pathToken,
     List<DirectoryEntry> pathEntries) {
-  private static final int MAX_RENAME_COUNT = 8;
 
   public static final IndexedDirectory ROOT =
       new IndexedDirectory(
@@ -78,42 +75,17 @@ public record IndexedDirectory(
     return inherited == StoreRecords.NO_CUTOFF ? second : inherited;
   }
 
-  /**
-   * Returns the date of the first rename that took {@code file}, a child, away from its object's
-   * key, or 0.
-   */
+  /** See {@link RenameDates#findFirstRename}. */
   public long getRenameSecond(Entry file) {
-    if (file.getFile().getRenameEpochSecond() != 0) {
-      return file.getFile().getRenameEpochSecond();
-    }
-    long objectSecond = StoreView.getObjectSecond(file);
-    return listRenameSeconds().stream()
-        .filter(second -> second >= objectSecond)
-        .findFirst()
-        .orElse(0L);
+    return getRenameDates().findFirstRename(file);
   }
 
-  /**
-   * Returns the dates of the last renames that changed this directory's path, and then {@code
-   * second}.
-   */
-  List<Long> appendRenameSecond(long second) {
-    List<Long> seconds = listRenameSeconds();
-    seconds.add(second);
-    return seconds.subList(Math.max(0, seconds.size() - MAX_RENAME_COUNT), seconds.size());
-  }
-
-  /** An ancestor's rename counts only if it followed the last rename of each directory below it. */
-  private List<Long> listRenameSeconds() {
-    List<Long> seconds = new ArrayList<>();
-    for (DirectoryEntry directory : Lists.reverse(pathEntries)) {
-      for (long second : directory.getRenameEpochSecondsList()) {
-        if (seconds.isEmpty() || second > seconds.get(seconds.size() - 1)) {
-          seconds.add(second);
-        }
-      }
+  public RenameDates getRenameDates() {
+    RenameDates dates = RenameDates.NONE;
+    for (DirectoryEntry directory : pathEntries) {
+      dates = dates.descendTo(directory);
     }
-    return seconds;
+    return dates;
   }
 
   DirectoryHandle.Builder toHandle(long timestamp) {

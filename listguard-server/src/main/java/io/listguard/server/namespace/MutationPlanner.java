@@ -240,7 +240,12 @@ final class MutationPlanner {
           .setRenameToken(scheduler.getRandom().nextLong())
           .clearRenameEpochSeconds()
           .addAllRenameEpochSeconds(
-              source.parent().resolveChild(source.name(), entry).appendRenameSecond(second));
+              source
+                  .parent()
+                  .getRenameDates()
+                  .descendTo(entry.getDirectory())
+                  .addLater(List.of(second))
+                  .seconds());
       if (DirectoryIds.isBacked(directory.getDirectoryId())) {
         directory.setCutoffEpochSecond(
             source.parent().getCutoffAfterRemoval(entry.getDirectory(), second));

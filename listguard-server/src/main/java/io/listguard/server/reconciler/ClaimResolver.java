@@ -63,8 +63,8 @@ final class ClaimResolver {
     final List<Finding> verifiedWrites = new ArrayList<>();
     final List<SettledClaim> verifiedDeletes = new ArrayList<>();
 
-    /** The keys of deletes whose object another producer has replaced. */
-    final List<String> replacedKeys = new ArrayList<>();
+    /** The claims whose object another producer has replaced. */
+    final List<Finding> replacedObjects = new ArrayList<>();
 
     final List<ClaimAttempt> attempts = new ArrayList<>();
     final List<SettledClaim> postponed = new ArrayList<>();
@@ -72,7 +72,7 @@ final class ClaimResolver {
     int getClaimCount() {
       return verifiedWrites.size()
           + verifiedDeletes.size()
-          + replacedKeys.size()
+          + replacedObjects.size()
           + attempts.size()
           + postponed.size();
     }
@@ -272,7 +272,7 @@ final class ClaimResolver {
       }
       List<String> uncopiedNames =
           findings.stream()
-              .filter(finding -> finding.occupant() == Occupant.NONE)
+              .filter(finding -> finding.occupant() != Occupant.EXPECTED)
               .map(finding -> finding.settled().claim().getWrite().getName())
               .toList();
       boolean copiesMarker =
@@ -358,7 +358,7 @@ final class ClaimResolver {
       row.delete(transaction);
       remainingRows.forEach(remaining -> remaining.put(transaction));
       decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
-      decision.replacedKeys.forEach(key -> schema.locateOwned(key).delete(transaction));
+      decision.replacedObjects.forEach(finding -> leaveObject(transaction, finding));
       view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
     }
 
@@ -395,7 +395,7 @@ final class ClaimResolver {
       if (!current) {
         // Whatever changed the slot or the path has queued its own task.
         discardWrite(finding);
-      } else if (finding.occupant() == Occupant.NONE && replacedSources.containsKey(name)) {
+      } else if (finding.occupant() != Occupant.EXPECTED && replacedSources.containsKey(name)) {
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (finding.occupant() == Occupant.NONE) {
         retry(settled, getSource(claim));
@@ -431,7 +431,7 @@ final class ClaimResolver {
       SettledClaim settled = finding.settled();
       long latestSecond = getLatestOwnSecond(settled.claim());
       if (finding.occupant() == Occupant.FOREIGN || finding.getEpochSecond() > latestSecond) {
-        getDecision(settled).replacedKeys.add(settled.key());
+        getDecision(settled).replacedObjects.add(finding);
         return;
       }
       Claim.Builder delete =
@@ -449,7 +449,7 @@ final class ClaimResolver {
       if (finding.occupant() == Occupant.FOREIGN) {
         // An object that is not newer may be a stale answer, behind which the released one remains.
         if (finding.getEpochSecond() > claim.getVersions().getEpochSecond()) {
-          getDecision(settled).replacedKeys.add(settled.key());
+          getDecision(settled).replacedObjects.add(finding);
         } else {
           postponeForForeignObject(settled);
         }
@@ -522,17 +522,27 @@ final class ClaimResolver {
     }
   }
 
+  private void leaveObject(Transaction transaction, Finding finding) {
+    String key = finding.settled().key();
+    schema.locateOwned(key).delete(transaction);
+    long hiddenSecond = finding.settled().claim().getVersions().getHiddenEpochSecond();
+    if (finding.getEpochSecond() <= hiddenSecond) {
+      context.retained().retainClaimed(transaction, key, hiddenSecond, /* verified= */ false);
+    }
+  }
+
   private void endDelete(Transaction transaction, SettledClaim settled) {
     schema.locateOwned(settled.key()).delete(transaction);
     if (StagingKeys.isNaturalKey(settled.key())) {
       Claim claim = settled.claim();
       context
           .retained()
-          .retainVerified(
+          .retainClaimed(
               transaction,
               settled.key(),
               Math.max(
-                  getLatestOwnSecond(claim), claim.getVersions().getAnyBeforeEpochSecond() - 1));
+                  getLatestOwnSecond(claim), claim.getVersions().getAnyBeforeEpochSecond() - 1),
+              /* verified= */ true);
     }
   }
 
@@ -563,9 +573,7 @@ final class ClaimResolver {
         sources.put(
             slot,
             new WorkRecorder.ReleasedFile(
-                entry.getFile(),
-                WorkRecorder.getKnownVersions(entry, view.directory().getRenameSecond(entry))
-                    .build()));
+                entry.getFile(), WorkRecorder.getCopiedVersions(entry, view.directory())));
       }
       if (marker || StagingKeys.isStagingKey(key)) {
         context.recorder().addSlotTask(transaction, slot, Duration.ZERO);

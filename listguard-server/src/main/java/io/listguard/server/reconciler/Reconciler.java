@@ -272,17 +272,15 @@ public final class Reconciler implements AutoCloseable {
 
   /** Fails if another cluster may guard the bucket, or a restore is unfinished. */
   public CompletableFuture<Void> checkBucketOwnership() {
-    // A delete or rename is dated by the store's clock. The ownership check shows that the store
-    // was reachable.
-    return ownership
-        .requireNoConflict()
-        .thenCompose(
-            unused ->
-                Futures.recover(
-                    context.clock().awaitFirstReading(),
-                    ObjectStoreException.class,
-                    failure ->
-                        CompletableFuture.failedFuture(StoreView.toRequestException(failure))));
+    return ownership.requireNoConflict();
+  }
+
+  /**
+   * Fails unless this node knows the store's time well enough to date a delete, rename or
+   * overwrite.
+   */
+  public CompletableFuture<Void> checkStoreClock() {
+    return context.clock().requirePreciseEstimate();
   }
 
   /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */

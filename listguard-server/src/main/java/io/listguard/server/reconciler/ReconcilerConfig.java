@@ -170,9 +170,14 @@ public record ReconcilerConfig(
     return longestRequest.plus(lagBound).plus(clockMargin);
   }
 
+  /** A script that deletes a file and writes it again directly must not lose it to the delete. */
+  Duration getNaturalDeleteDelay() {
+    return Comparators.max(deleteGrace, getConcurrentWriteDelay());
+  }
+
   /** Returns the usual time from the release of a natural key to the end of its delete claim. */
   Duration getDeleteTime() {
-    return deleteGrace
+    return getNaturalDeleteDelay()
         .plus(getRequestWindow())
         .plus(getSettleTime())
         .plus(getScanInterval().multipliedBy(2));
@@ -182,8 +187,11 @@ public record ReconcilerConfig(
     return LongMath.divide(lagBound.toMillis(), 1000, RoundingMode.CEILING);
   }
 
-  /** Returns the usual time from a rename until the store shows every write that it covers. */
-  Duration getRenameSettleTime() {
+  /**
+   * Returns the usual time from a call until the store shows the direct writes that were concurrent
+   * with it.
+   */
+  Duration getConcurrentWriteDelay() {
     return Duration.ofSeconds(getLagSeconds() + 2).plus(clockMargin.multipliedBy(2));
   }
 

@@ -19,11 +19,12 @@ import java.util.function.Function;
  * removed.
  */
 record RetainedTombstones(Index index, RowFinder rows) {
-  /** Adds the tombstone of an object whose delete was verified. */
-  void retainVerified(Transaction transaction, String objectKey, long epochSecond) {
+  /** Adds the tombstone of an object whose delete claim ends in {@code transaction}. */
+  void retainClaimed(
+      Transaction transaction, String objectKey, long epochSecond, boolean verified) {
     rows.schema()
         .locateRetainedObject(objectKey)
-        .put(transaction, createTombstone(epochSecond).setVerified(true).build());
+        .put(transaction, createTombstone(epochSecond).setVerified(verified).build());
   }
 
   /** Hides the versions of each object up to its date. Fails with a {@link ConflictException}. */

@@ -4,28 +4,50 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.namespace.StoreTime;
+import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the store's clock, and estimates it between readings from the monotonic clock. */
 final class StoreClock {
   private static final Duration REUSE_INTERVAL = Duration.ofMillis(250);
-
-  /** A reading is rounded down to a second. Readings at different phases narrow the estimate. */
-  private static final int MAX_SAMPLE_COUNT = 16;
-
   private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  /** A reading is rounded down to a second, and its request may take the rest. */
+  private static final long MAX_UNCERTAINTY_NANOS = Duration.ofMillis(1500).toNanos();
 
   /** The monotonic clock gains or loses at most one part in this many. */
   private static final int DRIFT_DIVISOR = 5000;
 
-  /** The store's clock minus the monotonic clock, as measured at {@code sampleNanos}. */
-  private record Sample(long minOffsetNanos, long maxOffsetNanos, long sampleNanos) {}
+  /**
+   * The range of the store's clock, in nanoseconds, when the monotonic clock showed {@code
+   * localNanos}.
+   */
+  private record Bounds(long lowerNanos, long upperNanos, long localNanos) {
+    Bounds advanceTo(long nowNanos) {
+      long elapsed = nowNanos - localNanos;
+      return new Bounds(
+          lowerNanos + elapsed - elapsed / DRIFT_DIVISOR,
+          upperNanos + elapsed + elapsed / DRIFT_DIVISOR,
+          nowNanos);
+    }
+
+    /**
+     * Readings at different phases narrow the range. A contradiction means that a clock has jumped
+     * or that servers disagree.
+     */
+    Bounds intersect(Bounds newer) {
+      Bounds older = advanceTo(newer.localNanos);
+      long lower = Math.max(older.lowerNanos, newer.lowerNanos);
+      long upper = Math.min(older.upperNanos, newer.upperNanos);
+      return lower <= upper ? new Bounds(lower, upper, newer.localNanos) : newer;
+    }
+  }
 
   private final Scheduler scheduler;
   private final ObjectStore store;
@@ -33,7 +55,7 @@ final class StoreClock {
   private @Nullable CompletableFuture<Instant> reading;
   private long requestedNanos;
   private volatile long lastEpochSecond;
-  private volatile List<Sample> samples = List.of();
+  private volatile @Nullable Bounds bounds;
 
   /** {@code margin} is the largest difference between the clocks of the store's servers. */
   StoreClock(Scheduler scheduler, ObjectStore store, Duration margin) {
@@ -54,13 +76,12 @@ final class StoreClock {
 
   private synchronized Instant recordReading(Instant time, long requestNanos) {
     lastEpochSecond = time.getEpochSecond();
+    long now = scheduler.nanoTime();
     long readingNanos = time.getEpochSecond() * NANOS_PER_SECOND;
     var sample =
-        new Sample(
-            readingNanos - scheduler.nanoTime(),
-            readingNanos + NANOS_PER_SECOND - 1 - requestNanos,
-            requestNanos);
-    samples = Stream.concat(Stream.of(sample), samples.stream()).limit(MAX_SAMPLE_COUNT).toList();
+        new Bounds(readingNanos, readingNanos + NANOS_PER_SECOND - 1 + (now - requestNanos), now);
+    Bounds known = bounds;
+    bounds = known == null ? sample : known.intersect(sample);
     return time;
   }
 
@@ -69,27 +90,46 @@ final class StoreClock {
     return lastEpochSecond;
   }
 
-  /** Completes once {@link #estimateTime} has a reading. */
-  CompletableFuture<Void> awaitFirstReading() {
-    return samples.isEmpty() ? readTime().thenRun(() -> {}) : completedFuture(null);
+  /**
+   * Completes if {@link #estimateTime} is precise enough to date a delete, after one more reading
+   * if need be.
+   */
+  CompletableFuture<Void> requirePreciseEstimate() {
+    if (isPrecise()) {
+      return completedFuture(null);
+    }
+    return readTime()
+        .handle(
+            (time, failure) -> {
+              if (failure != null) {
+                throw StoreView.toRequestException(failure);
+              }
+              if (!isPrecise()) {
+                throw new RequestException(
+                    ErrorCode.STORE_UNAVAILABLE,
+                    "The store answers too slowly for this node to read its clock; retry later");
+              }
+              return null;
+            });
+  }
+
+  private boolean isPrecise() {
+    Bounds known = bounds;
+    if (known == null) {
+      return false;
+    }
+    Bounds now = known.advanceTo(scheduler.nanoTime());
+    return now.upperNanos - now.lowerNanos <= MAX_UNCERTAINTY_NANOS;
   }
 
   StoreTime estimateTime() {
-    List<Sample> recent = samples;
-    if (recent.isEmpty()) {
+    Bounds known = bounds;
+    if (known == null) {
       return StoreTime.UNKNOWN;
     }
-    long now = scheduler.nanoTime();
-    long lower = Long.MIN_VALUE;
-    long upper = Long.MAX_VALUE;
-    for (Sample sample : recent) {
-      long drift = (now - sample.sampleNanos()) / DRIFT_DIVISOR;
-      lower = Math.max(lower, now + sample.minOffsetNanos() - drift);
-      upper = Math.min(upper, now + sample.maxOffsetNanos() + drift);
-    }
-    // The bounds cross if servers disagree or a clock has jumped.
+    Bounds now = known.advanceTo(scheduler.nanoTime());
     return new StoreTime(
-        Math.floorDiv(Math.min(lower, upper) - margin.toNanos(), NANOS_PER_SECOND),
-        Math.floorDiv(Math.max(lower, upper) + margin.toNanos(), NANOS_PER_SECOND));
+        Math.floorDiv(now.lowerNanos - margin.toNanos(), NANOS_PER_SECOND),
+        Math.floorDiv(now.upperNanos + margin.toNanos(), NANOS_PER_SECOND));
   }
 }

@@ -8,6 +8,7 @@ import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.PathResolver;
+import io.listguard.server.namespace.RenameDates;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.reconciler.proto.ReleasedVersions;
@@ -135,6 +136,7 @@ record SubtreeWalker(
   private void purgeSlots(
       Transaction transaction, long directoryId, DirectoryTask task, List<NamedSlot> slots) {
     Removal removal = task.getRemoval();
+    var renames = new RenameDates(task.getRenameEpochSecondsList());
     boolean nonRecursive = Removals.isNonRecursive(removal);
     Map<SlotKey, WorkRecorder.ReleasedFile> files = new LinkedHashMap<>();
     for (NamedSlot named : slots) {
@@ -152,16 +154,15 @@ record SubtreeWalker(
                 task.getPrefix() + key.name() + "/",
                 nonRecursive
                     ? removal.toBuilder().setKind(Removal.Kind.EMPTIED_PARENT).build()
-                    : removal);
+                    : removal,
+                renames);
       } else if (entry.hasFile() && nonRecursive) {
         context.schema().locateOwned(entry.getFile().getObjectKey()).delete(transaction);
       } else if (entry.hasFile()) {
         ReleasedVersions.Builder versions =
-            WorkRecorder.getKnownVersions(entry, entry.getFile().getRenameEpochSecond());
-        if (Removals.isDated(removal)
-            && entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())) {
-          versions.setAnyBeforeEpochSecond(removal.getLatestEpochSecond() + 1);
-        }
+            entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())
+                ? WorkRecorder.getVersionsBefore(entry, removal.getLatestEpochSecond() + 1)
+                : WorkRecorder.getRenamedVersions(entry, renames);
         files.put(key, new WorkRecorder.ReleasedFile(entry.getFile(), versions.build()));
       }
     }

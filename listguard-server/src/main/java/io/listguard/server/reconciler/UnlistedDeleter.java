@@ -22,8 +22,13 @@ record UnlistedDeleter(NamespaceService namespace, RetainedTombstones retained, 
    * Returns true if the path has an entry to delete. Otherwise no earlier version will be shown.
    */
   CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete request) {
+    return clock
+        .requirePreciseEstimate()
+        .thenCompose(unused -> deleteUpTo(request, clock.estimateTime().latestSecond()));
+  }
+
+  private CompletableFuture<Boolean> deleteUpTo(UnlistedDelete request, long second) {
     NamespacePath path = NamespacePath.parse(request.getPath());
-    long second = clock.estimateTime().latestSecond();
     return namespace
         .getIndex()
         .takeTimestamp()

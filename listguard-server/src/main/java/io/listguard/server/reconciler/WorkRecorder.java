@@ -6,8 +6,10 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.Position;
+import io.listguard.server.namespace.RenameDates;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.ImportTask;
@@ -64,10 +66,10 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Position position = removed.position();
     if (entry.hasFile()) {
       ReleasedVersions.Builder versions =
-          getKnownVersions(entry, position.parent().getRenameSecond(entry));
-      if (position.hasKey(entry.getFile().getObjectKey())) {
-        versions.setAnyBeforeEpochSecond(removal.getEarliestEpochSecond());
-      }
+          position.hasKey(entry.getFile().getObjectKey())
+              ? getVersionsBefore(entry, removal.getEarliestEpochSecond())
+                  .setHiddenEpochSecond(removal.getLatestEpochSecond())
+              : getRenamedVersions(entry, position.parent().getRenameDates());
       releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
     } else {
       DirectoryEntry directory = entry.getDirectory();
@@ -76,7 +78,12 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
           directory,
           position.parent().getCutoffAfterRemoval(directory, removal.getLatestEpochSecond()),
           Removals.isNonRecursive(removal));
-      addDeletedDirectory(transaction, directory, position.toPath().toPrefix(), removal);
+      addDeletedDirectory(
+          transaction,
+          directory,
+          position.toPath().toPrefix(),
+          removal,
+          position.parent().getRenameDates());
     }
     if (!removed.replaced()) {
       addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
@@ -87,7 +94,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Entry entry = moved.entry();
     Duration copyDelay = getCopyDelay(moved.destination());
     if (mayHaveNaturalKeys(moved.source(), entry)) {
-      copyDelay = Comparators.max(copyDelay, config.getRenameSettleTime());
+      copyDelay = Comparators.max(copyDelay, config.getConcurrentWriteDelay());
     }
     addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(moved.source(), entry));
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
@@ -153,11 +160,18 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   }
 
   void addDeletedDirectory(
-      Transaction transaction, DirectoryEntry directory, String prefix, Removal removal) {
+      Transaction transaction,
+      DirectoryEntry directory,
+      String prefix,
+      Removal removal,
+      RenameDates parentRenames) {
     Schema.locateById(Table.DELETED_DIRECTORY, directory.getDirectoryId())
         .put(
             transaction,
-            createDirectoryTask(directory, prefix, Duration.ZERO).setRemoval(removal).build());
+            createDirectoryTask(directory, prefix, Duration.ZERO)
+                .setRemoval(removal)
+                .addAllRenameEpochSeconds(parentRenames.descendTo(directory).seconds())
+                .build());
   }
 
   private DirectoryTask.Builder createDirectoryTask(
@@ -195,13 +209,36 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   /** A file whose object no entry refers to any more. */
   record ReleasedFile(FileEntry file, ReleasedVersions versions) {}
 
-  /**
-   * Returns the versions that have the bytes of {@code entry} and belong to it: its own, and any
-   * identical one that was written before the file was renamed at {@code renameSecond}.
-   */
-  static ReleasedVersions.Builder getKnownVersions(Entry entry, long renameSecond) {
+  /** Returns the version of a deleted {@code file}, and any that is dated before {@code second}. */
+  static ReleasedVersions.Builder getVersionsBefore(Entry file, long second) {
     return ReleasedVersions.newBuilder()
-        .setEpochSecond(Math.max(StoreView.getObjectSecond(entry), renameSecond));
+        .setEpochSecond(StoreView.getObjectSecond(file))
+        .setAnyBeforeEpochSecond(second);
+  }
+
+  /**
+   * Returns the versions that a rename took from their key, for a {@code file} that is deleted
+   * before its copy.
+   */
+  static ReleasedVersions.Builder getRenamedVersions(Entry file, RenameDates renames) {
+    return StagingKeys.isNaturalKey(file.getFile().getObjectKey())
+        ? getVersionsBefore(file, renames.findFirstRename(file) + 1)
+        : ReleasedVersions.newBuilder();
+  }
+
+  /**
+   * Returns the versions that the copy of {@code file} preserves. The copy of another producer's
+   * object has the attributes of its latest version, so an identical one from before the rename
+   * counts too.
+   */
+  static ReleasedVersions getCopiedVersions(Entry file, IndexedDirectory parent) {
+    boolean adopted =
+        file.getFile().getCopyEpochSecond() == 0
+            && StagingKeys.isNaturalKey(file.getFile().getObjectKey());
+    return ReleasedVersions.newBuilder()
+        .setEpochSecond(
+            Math.max(StoreView.getObjectSecond(file), adopted ? parent.getRenameSecond(file) : 0))
+        .build();
   }
 
   /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */
@@ -242,7 +279,11 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     Map.Entry<String, String> first = etags.entrySet().iterator().next();
     var released =
         ReleasedObject.newBuilder()
-            .setDueTimestamp(getDueTimestamp(config.deleteGrace()))
+            .setDueTimestamp(
+                getDueTimestamp(
+                    versions.containsKey(first.getKey())
+                        ? config.getNaturalDeleteDelay()
+                        : config.deleteGrace()))
             .setEtag(first.getValue());
     Iterables.skip(etags.entrySet(), 1)
         .forEach(sibling -> released.putSiblingEtags(sibling.getKey(), sibling.getValue()));

@@ -330,6 +330,36 @@ class DirectWriterTest {
     assertThat(fixture.getBacklog("/d").getProblemCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/e/f", "/e"})
+  void deleteOfARenamedFileRemovesTheOverwriteThatTheRenameCovered(String path) {
+    addObjects("d/f");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.awaitIdle("/d");
+    bucket.putObject("d/f", "newer");
+    fixture.renamePath("/d", "/e");
+    fixture.deletePath(path);
+
+    fixture.assertConvergesTo(path.equals("/e") ? Map.of() : Map.of("e/", ""));
+  }
+
+  @Test
+  void concurrentVersionStaysHiddenAfterItsTombstoneIsReplaced() {
+    addObjects("a/f", "a/g");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/a"));
+    fixture.awaitIdle("/a");
+    bucket.putObject("a/f", "newer");
+    fixture.deletePath("/a/f");
+    fixture.renamePath("/a", "/b");
+    fixture.createDirectory("/a");
+    fixture.awaitIdle("/");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.awaitIdle("/");
+
+    assertThat(fixture.listKeys()).containsExactly("a/", "b/", "b/g");
+    assertThat(bucket.getContents()).containsEntry("a/f", "newer");
+  }
+
   @Test
   void refusedMutationLeavesAnObjectToItsProducer() {
     addObjects("f");

@@ -1,0 +1,45 @@
+package io.listguard.server.namespace;
+
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The store's dates of the last renames that changed a directory's path.
+ *
+ * @param seconds ascending; each is the latest date that its rename covers
+ */
+public record RenameDates(List<Long> seconds) {
+  private static final int MAX_COUNT = 8;
+
+  static final RenameDates NONE = new RenameDates(List.of());
+
+  /**
+   * Returns the dates of a subdirectory. A rename above it counts only if it followed its own last
+   * one.
+   */
+  public RenameDates descendTo(DirectoryEntry child) {
+    return new RenameDates(child.getRenameEpochSecondsList()).addLater(seconds);
+  }
+
+  RenameDates addLater(List<Long> candidates) {
+    long last = seconds.isEmpty() ? 0 : seconds.get(seconds.size() - 1);
+    List<Long> all =
+        Stream.concat(seconds.stream(), candidates.stream().filter(second -> second > last))
+            .toList();
+    return new RenameDates(all.subList(Math.max(0, all.size() - MAX_COUNT), all.size()));
+  }
+
+  /**
+   * Returns the date of the first rename that took {@code file}, a child, away from its object's
+   * key, or 0.
+   */
+  public long findFirstRename(Entry file) {
+    if (file.getFile().getRenameEpochSecond() != 0) {
+      return file.getFile().getRenameEpochSecond();
+    }
+    long objectSecond = StoreView.getObjectSecond(file);
+    return seconds.stream().filter(second -> second >= objectSecond).findFirst().orElse(0L);
+  }
+}
