@@ -106,7 +106,10 @@ subprocess.run(
 )
 try:
     run_command("mv", "/old", "/new")
-    run_command("await-converged", "--timeout", "90s", "/")
+    with open(f"{directory}/upload", "wb") as upload_file:
+        upload_file.write(PART * 4)
+    run_command("put", upload_file.name, "/upload")
+    run_command("await-converged", "--timeout", "130s", "/")
 finally:
     subprocess.run([listguard, "cluster", "stop", "--directory", directory], check=True, stdout=subprocess.DEVNULL)
 
@@ -119,4 +122,5 @@ for name, original in originals.items():
         print(name, {key: (value, (copy or {}).get(key)) for key, value in original.items() if (copy or {}).get(key) != value})
 for outcome, names in outcomes.items():
     print(outcome, len(names), "" if outcome == "moved" else names)
+print("a client's multipart file is at its key:", (describe_object("upload") or {}).get("sha256") == hashlib.sha256(PART * 4).hexdigest())
 sys.exit(bool(outcomes["CHANGED"]))
