@@ -69,7 +69,7 @@ def describe_object(key):
     found = {name: value for name, value in headers.items() if name.startswith(COMPARED_PREFIXES)}
     found.pop("x-amz-meta-listguard-claim", None)
     found["sha256"] = hashlib.sha256(response["Body"].read()).hexdigest()
-    found["tags"] = sorted(map(str, s3.get_object_tagging(Bucket=bucket, Key=key)["TagSet"]))
+    found["tags"] = sorted(map(str, s3.get_object_tagging(Bucket=bucket, Key=key).get("TagSet", [])))
     found["grants"] = sorted(map(str, s3.get_object_acl(Bucket=bucket, Key=key)["Grants"]))
     return found
 

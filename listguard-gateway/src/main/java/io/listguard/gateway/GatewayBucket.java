@@ -116,7 +116,7 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public <T> CompletableFuture<T> intercept(
-      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+      S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     return GatewayErrors.translate(request);
   }
 

@@ -91,7 +91,8 @@ final class Exchange {
   /** Verifies the body and runs the request. */
   CompletableFuture<S3Response> finish() {
     decoder.finish();
-    return Futures.call(() -> backend.intercept(operation, request.key(), this::execute))
+    boolean hasBody = writtenByteCount + buffer.size() > 0;
+    return Futures.call(() -> backend.intercept(operation, request.key(), hasBody, this::execute))
         .thenApply(response -> AttributeHeaders.confirmEncryption(request.headers(), response))
         .whenComplete(
             (response, failure) -> {

@@ -62,7 +62,7 @@ public interface S3Backend {
 
   /** Surrounds each authenticated request, once its body has arrived. */
   default <T> CompletableFuture<T> intercept(
-      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
+      S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     return request.get();
   }
 

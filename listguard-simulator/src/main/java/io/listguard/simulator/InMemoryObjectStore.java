@@ -78,7 +78,11 @@ public final class InMemoryObjectStore implements ObjectStore {
       String key,
       @Nullable Instant deadline,
       Supplier<CompletableFuture<T>> request) {
-    return send(operation, key, deadline, SimulatedBucket.requiresBody(operation), request);
+    boolean hasBody =
+        operation == S3Operation.DELETE_OBJECTS
+            || operation == S3Operation.UPLOAD_PART
+            || operation == S3Operation.COMPLETE_UPLOAD;
+    return send(operation, key, deadline, hasBody, request);
   }
 
   private <T> CompletableFuture<T> send(

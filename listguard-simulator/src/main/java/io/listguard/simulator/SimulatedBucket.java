@@ -57,11 +57,6 @@ final class SimulatedBucket implements S3Backend {
 
   @Override
   public <T> CompletableFuture<T> intercept(
-      S3Operation operation, String key, Supplier<CompletableFuture<T>> request) {
-    return intercept(operation, key, requiresBody(operation), request);
-  }
-
-  <T> CompletableFuture<T> intercept(
       S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
     if (operation == S3Operation.DELETE_OBJECTS) {
       // A thousand writes would hold up the other connections of the network thread.
@@ -69,12 +64,6 @@ final class SimulatedBucket implements S3Backend {
           .thenComposeAsync(deletes -> faults.run(operation, key, hasBody, deletes), scheduler);
     }
     return faults.run(operation, key, hasBody, request);
-  }
-
-  static boolean requiresBody(S3Operation operation) {
-    return operation == S3Operation.DELETE_OBJECTS
-        || operation == S3Operation.UPLOAD_PART
-        || operation == S3Operation.COMPLETE_UPLOAD;
   }
 
   private void logAccess(S3Operation operation, String key, int resultCount) {

@@ -49,6 +49,23 @@ class ConsistencyModelTest {
         key, StandardCharsets.UTF_8.encode(text), ObjectMetadata.EMPTY, deadline);
   }
 
+  @Test
+  void onlyARequestWithABodyTakesEffectLongAfterItsDeadline() {
+    List.of("single", "batch").forEach(key -> putText(key, "text"));
+    configure(SimulatorSettings.SLOW_BODY_RATE, "1");
+    configure(SimulatorSettings.SLOW_BODY_DELAY, "1000h");
+    Instant deadline = world.await(store.readClock()).plusSeconds(2);
+
+    world.await(store.deleteObject("single", deadline));
+    assertThat(awaitFailure(store.deleteObjects(List.of("batch"), deadline)))
+        .isEqualTo(Kind.OUTCOME_UNKNOWN);
+
+    world.runFor(Duration.ofMinutes(10));
+    assertThat(store.getControl().listTruth("batch")).hasSize(1);
+    world.runFor(Duration.ofHours(1000));
+    assertThat(store.getControl().listTruth("batch")).isEmpty();
+  }
+
   private String putText(String key, String text) {
     return world.await(startPut(key, text, null));
   }

@@ -124,8 +124,15 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<String> readTags(String key) {
     return ObjectStoreException.recover(
-        sendForXml(
-            createRequest(GET, key, null).addParameter("tagging", ""), AttributeFormat::parseTags),
+        send(
+            new ResponseReader<>(
+                createRequest(GET, key, null).addParameter("tagging", ""),
+                // Ceph sends no document for some objects without tags.
+                (headers, body) ->
+                    "0".equals(headers.get("content-length"))
+                            || (body.length == 0 && headers.contains("transfer-encoding"))
+                        ? ""
+                        : AttributeFormat.parseTags(S3Format.parseResult(body)))),
         Kind.UNSUPPORTED,
         refusal -> completedFuture(""));
   }

@@ -87,6 +87,12 @@ class MalformedResponseTest {
   }
 
   @Test
+  void tagsAreAbsentOnlyIfTheEmptyResponseIsComplete() throws IOException {
+    assertThat(answerCall(store.readTags("key"), OK + "Content-Length: 0\r\n\r\n")).isEmpty();
+    assertFailure(Kind.UNAVAILABLE, store.readTags("key"), OK + "\r\n");
+  }
+
+  @Test
   void aCopyWithAnErrorAfterStatus200HasAnUnknownOutcome() {
     assertFailure(
         Kind.OUTCOME_UNKNOWN,

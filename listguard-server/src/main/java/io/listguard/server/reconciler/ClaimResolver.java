@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,9 @@ final class ClaimResolver {
     final List<ClaimAttempt> attempts = new ArrayList<>();
     final List<SettledClaim> postponed = new ArrayList<>();
 
+    /** Committed together with the row's replacement. */
+    final List<Consumer<Transaction>> taskChanges = new ArrayList<>();
+
     int getClaimCount() {
       return verifiedWrites.size()
           + verifiedDeletes.size()
@@ -78,7 +82,8 @@ final class ClaimResolver {
     }
 
     boolean isOneBatchOfAttempts() {
-      return attempts.size() == getClaimCount()
+      return taskChanges.isEmpty()
+          && attempts.size() == getClaimCount()
           && attempts.stream().map(attempt -> attempt.claim().hasWrite()).distinct().count() == 1;
     }
   }
@@ -252,7 +257,7 @@ final class ClaimResolver {
     private final Set<String> switchedNames = new HashSet<>();
     private Map<String, ObjectSummary> replacedSources = Map.of();
     private Map<String, StoredRow> markers = Map.of();
-    private Map<String, String> incompleteCopies = Map.of();
+    private Map<String, CopyChecker.Rejection> rejectedCopies = Map.of();
     private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
 
     private final List<SettledClaim> contradictedClaims = new ArrayList<>();
@@ -313,9 +318,7 @@ final class ClaimResolver {
                           getSource(settled.claim()),
                           transaction -> {}))
               .toList();
-      return checker
-          .findIncompleteCopies(shownCopies)
-          .thenAccept(found -> incompleteCopies = found);
+      return checker.checkCopies(shownCopies).thenAccept(found -> rejectedCopies = found);
     }
 
     CompletableFuture<Void> run(Collection<Finding> findings, long observedNanos) {
@@ -357,6 +360,7 @@ final class ClaimResolver {
       remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
       row.delete(transaction);
       remainingRows.forEach(remaining -> remaining.put(transaction));
+      decision.taskChanges.forEach(change -> change.accept(transaction));
       decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
       decision.replacedObjects.forEach(finding -> leaveObject(transaction, finding));
       view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
@@ -401,8 +405,8 @@ final class ClaimResolver {
         retry(settled, getSource(claim));
       } else if (finding.occupant() == Occupant.FOREIGN) {
         postponeForForeignObject(settled);
-      } else if (incompleteCopies.containsKey(settled.key())) {
-        postpone(settled, incompleteCopies.get(settled.key()));
+      } else if (rejectedCopies.containsKey(settled.key())) {
+        rejectCopy(view.get(), finding, rejectedCopies.get(settled.key()));
       } else if (switchedNames.add(name)) {
         getDecision(settled).verifiedWrites.add(finding);
       } else {
@@ -424,6 +428,19 @@ final class ClaimResolver {
             new DirectChanges(context)
                 .applyChange(transaction, live, name, live.getSlot(name), source);
           });
+    }
+
+    private void rejectCopy(DirectoryView live, Finding finding, CopyChecker.Rejection rejection) {
+      SettledClaim settled = finding.settled();
+      if (!rejection.incomplete()) {
+        postpone(settled, rejection.problem());
+        return;
+      }
+      String name = settled.claim().getWrite().getName();
+      discardWrite(finding);
+      getDecision(settled)
+          .taskChanges
+          .add(transaction -> checker.queueRetry(transaction, live, name, rejection.problem()));
     }
 
     /** Turns a write that is no longer needed into the delete of what it wrote. */

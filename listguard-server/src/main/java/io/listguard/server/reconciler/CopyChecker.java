@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.listguard.server.transaction.Transaction;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,15 +18,23 @@ import java.util.concurrent.ConcurrentHashMap;
  * Checks the copies that the store shows but that their sender did not verify.
  *
  * <p>Invariant: an entry does not switch to a copy that lacks an attribute of its source. Such a
- * copy is not deleted under its write claim either, since a store past its lag bound could show it
- * afterwards and cause a switch.
+ * copy is deleted only after its write claim has ended, since a store past its lag bound could show
+ * it afterwards and cause a switch.
  */
 record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
+  /** The next copy will probably lose the same attribute, so it is not tried soon. */
+  private static final int RETRY_DELAY_LAG_BOUNDS = 40;
+
   /**
-   * Returns the keys of {@code copies} that must wait, each with its problem, or with an empty
-   * string if the cause is transient.
+   * Why an entry cannot switch to its copy.
+   *
+   * @param problem empty if the cause is transient
+   * @param incomplete whether the copy lacks an attribute, rather than that the check failed
    */
-  CompletableFuture<Map<String, String>> findIncompleteCopies(List<ClaimAttempt> copies) {
+  record Rejection(String problem, boolean incomplete) {}
+
+  /** Returns the rejections by key. */
+  CompletableFuture<Map<String, Rejection>> checkCopies(List<ClaimAttempt> copies) {
     List<ClaimAttempt> unverified =
         copies.stream()
             .filter(
@@ -32,42 +43,61 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
     if (unverified.isEmpty()) {
       return completedFuture(Map.of());
     }
-    Map<String, String> problems = new ConcurrentHashMap<>();
+    Map<String, Rejection> rejections = new ConcurrentHashMap<>();
     return Futures.runAll(
             unverified,
             copy ->
                 checkCopy(copy)
                     .thenAccept(
-                        problem -> problem.ifPresent(text -> problems.put(copy.key(), text))))
-        .thenApplyAsync(unused -> problems, context.scheduler());
+                        found ->
+                            found.ifPresent(rejection -> rejections.put(copy.key(), rejection))))
+        .thenApplyAsync(unused -> rejections, context.scheduler());
   }
 
-  private CompletableFuture<Optional<String>> checkCopy(ClaimAttempt attempt) {
-    String key = attempt.key();
+  private CompletableFuture<Optional<Rejection>> checkCopy(ClaimAttempt copy) {
     return Futures.recover(
         context
             .probe()
             .limiter()
-            .run(() -> writer.findLostAttributes(attempt))
+            .run(() -> writer.findLostAttributes(copy))
             .thenApply(
                 lost ->
                     lost.isEmpty()
-                        ? Optional.<String>empty()
-                        : Optional.of(
-                            "The store dropped %s from the copy of '%s' at '%s', so the source stays. Set them on the copy with an S3 client, or rename the file back"
-                                .formatted(lost, attempt.source().getObjectKey(), key))),
+                        ? Optional.<Rejection>empty()
+                        : Optional.of(describeLoss(copy, lost))),
         ObjectStoreException.class,
-        failure -> completedFuture(describeFailure(key, failure)));
+        failure -> completedFuture(describeFailure(copy.key(), failure)));
+  }
+
+  private static Rejection describeLoss(ClaimAttempt copy, Set<String> lostNames) {
+    return new Rejection(
+        "The store drops %s when it copies '%s' to '%s', so the source stays. The file is readable through ListGuard; rename it back or upload it again"
+            .formatted(lostNames, copy.source().getObjectKey(), copy.key()),
+        /* incomplete= */ true);
   }
 
   /** A source that is gone or replaced has no attributes left to lose. */
-  private static Optional<String> describeFailure(String key, ObjectStoreException failure) {
+  private static Optional<Rejection> describeFailure(String key, ObjectStoreException failure) {
     if (failure.getKind() == Kind.NOT_FOUND || failure.getKind() == Kind.PRECONDITION_FAILED) {
       return Optional.empty();
     }
     return Optional.of(
-        failure.isTransient()
-            ? ""
-            : "Cannot check the copy at '" + key + "': " + failure.getMessage());
+        new Rejection(
+            failure.isTransient()
+                ? ""
+                : "Cannot check the copy at '" + key + "': " + failure.getMessage(),
+            /* incomplete= */ false));
+  }
+
+  /**
+   * Queues the next copy of the slot {@code name}, whose task reports {@code problem} meanwhile.
+   */
+  void queueRetry(Transaction transaction, DirectoryView view, String name, String problem) {
+    if (!name.equals(Schema.MARKER_NAME)) {
+      view.requireUnchanged(transaction, name);
+    }
+    Duration delay = context.config().lagBound().multipliedBy(RETRY_DELAY_LAG_BOUNDS);
+    Schema.locateSlotTask(transaction, view.getSlotKey(name))
+        .put(transaction, context.recorder().createSlotTask(delay).setProblem(problem).build());
   }
 }

@@ -1,21 +1,28 @@
 package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import io.listguard.common.Setting;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.s3api.S3Operation;
+import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -165,11 +172,39 @@ class CopyAttributesTest {
     assertThat(fixture.explainPath("/renamed").getObjectKey()).isEqualTo("source");
     assertThat(readAttributes("source")).isEqualTo(METADATA);
 
+    assertThat(fixture.bucket.getContents()).doesNotContainKey("renamed");
+
     configure(SimulatorSettings.DROPPED_HEADERS, "");
-    fixture.bucket.deleteObject("renamed");
-    fixture.world.runFor(Duration.ofMinutes(1));
+    fixture.world.runFor(Duration.ofMinutes(2));
     fixture.assertConvergesTo(Map.of("renamed", content));
     assertThat(readAttributes("renamed")).isEqualTo(METADATA);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "headObject, customer's key",
+    "readTags, s3:GetObjectTagging",
+    "readGrants, s3:GetObjectAcl"
+  })
+  void noCopyIsPlannedIfAnAttributeCannotBeRead(String refusedMethod, String explanation) {
+    String etag = fixture.bucket.putObject("source", "content", METADATA);
+    ObjectStore connection = fixture.bucket.connect(fixture.world);
+    ObjectStore refusing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals(refusedMethod)
+                    ? CompletableFuture.failedFuture(
+                        new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "Refused"))
+                    : TestBucket.invokeStore(connection, method, arguments));
+    FileEntry file = FileEntry.newBuilder().setObjectKey("source").setEtag(etag).build();
+
+    assertThatThrownBy(
+            () ->
+                fixture.world.await(
+                    new CopyAttributes(refusing, MULTIPART_LENGTH)
+                        .readExpected(file, Instant.EPOCH)))
+        .hasMessageContaining(explanation);
   }
 
   @Test
@@ -238,17 +273,22 @@ class CopyAttributesTest {
   void clientFileWithoutAttributesCostsNoFurtherRequest() {
     fixture.createDirectory("/directory");
     assertThat(fixture.awaitIdle("/")).isEmpty();
-    long headCount = fixture.bucket.getRequestCount(S3Operation.HEAD);
+    List<String> reads = new ArrayList<>();
+    fixture.bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().matches("headObject|readTags|readGrants")
+              && !((String) arguments[0]).startsWith(BucketOwnership.PREFIX)) {
+            reads.add(method.getName());
+          }
+        });
     putThroughClient("/directory/first", "content", ObjectMetadata.EMPTY);
     assertThat(fixture.awaitIdle("/")).isEmpty();
-    assertThat(fixture.bucket.getRequestCount(S3Operation.HEAD)).isEqualTo(headCount);
+    assertThat(reads).isEmpty();
 
     fixture.renamePath("/directory/first", "/directory/second");
     assertThat(fixture.awaitIdle("/")).isEmpty();
 
-    assertThat(fixture.bucket.getRequestCount(S3Operation.HEAD)).isEqualTo(headCount + 1);
+    assertThat(reads).containsExactly("headObject");
     assertThat(fixture.bucket.getRequestCount(S3Operation.COPY)).isEqualTo(2);
-    assertThat(fixture.bucket.getRequestCount(S3Operation.GET_TAGS)).isZero();
-    assertThat(fixture.bucket.getRequestCount(S3Operation.GET)).isZero();
   }
 }
