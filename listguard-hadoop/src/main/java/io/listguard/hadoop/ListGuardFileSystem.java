@@ -47,6 +47,11 @@ public class ListGuardFileSystem extends FileSystem {
 
   private static final long DEFAULT_BLOCK_SIZE = 128 << 20;
 
+  static {
+    // Hadoop loads this class at a process's first use of any file system, before any committer.
+    CommitterDefaults.registerFactory();
+  }
+
   private final Function<ClientSettings, ListGuardClient> clientFactory;
   private ListGuardClient client;
   private URI uri;
@@ -224,6 +229,7 @@ public class ListGuardFileSystem extends FileSystem {
     if (source.equals("/") || destination.startsWith(source + "/")) {
       return false;
     }
+    CommitterDefaults.reportStockCommit(source, destination);
     if (tryRename(source, destination)) {
       return true;
     }

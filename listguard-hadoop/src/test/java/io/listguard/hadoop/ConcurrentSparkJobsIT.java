@@ -25,7 +25,6 @@ class ConcurrentSparkJobsIT {
     List<String> outcomes =
         Programs.runSpark(
             classPath,
-            "-Dspark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol",
             ConcurrentSparkJobs.class.getName(),
             SharedCluster.getUri() + "/" + UUID.randomUUID(),
             "parquet");

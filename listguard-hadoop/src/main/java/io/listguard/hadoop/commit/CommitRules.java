@@ -7,10 +7,20 @@ import java.util.Map;
  * merged.
  *
  * @param actionsByPath keyed by client path
- * @param replacePartitions whether a subdirectory that holds files replaces its counterpart
  */
-public record CommitRules(Map<String, ConflictAction> actionsByPath, boolean replacePartitions) {
-  public static final CommitRules APPEND = new CommitRules(Map.of(), false);
+public record CommitRules(Map<String, ConflictAction> actionsByPath, MergeMode mode) {
+  public static final CommitRules APPEND = new CommitRules(Map.of(), MergeMode.ADD_FILES);
+  static final CommitRules UPSERT = new CommitRules(Map.of(), MergeMode.REPLACE_FILES);
+
+  /** What a merge may replace. */
+  public enum MergeMode {
+    /** Only a file such as {@code _SUCCESS}, so that a name clash destroys no data. */
+    ADD_FILES,
+    /** Any file of the same name, as the stock committer does. */
+    REPLACE_FILES,
+    /** Each subdirectory whose counterpart holds files. */
+    REPLACE_PARTITIONS
+  }
 
   /** What happens if a path exists. The source of such a path is never merged into it. */
   public enum ConflictAction {
@@ -24,6 +34,6 @@ public record CommitRules(Map<String, ConflictAction> actionsByPath, boolean rep
   }
 
   public static CommitRules of(String path, ConflictAction action) {
-    return new CommitRules(Map.of(path, action), false);
+    return new CommitRules(Map.of(path, action), MergeMode.ADD_FILES);
   }
 }

@@ -24,13 +24,17 @@ final class MapReduceCommitter extends AtomicCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(MapReduceCommitter.class);
   private static final String NEW_OUTPUT_FLAG = "new-output";
 
+  private final CommitRules existingOutputRules;
   private final Path stockWorkPath;
   private final Path stockJobPath;
   private final boolean hasUniqueAttemptIds;
   private volatile boolean taskSetUp;
 
-  MapReduceCommitter(Path outputPath, TaskAttemptContext context, String jobId) throws IOException {
+  MapReduceCommitter(
+      Path outputPath, TaskAttemptContext context, String jobId, CommitRules existingOutputRules)
+      throws IOException {
     super(outputPath, context, jobId);
+    this.existingOutputRules = existingOutputRules;
     stockWorkPath = FileOutputCommitter.getTaskAttemptPath(context, getOutputPath());
     stockJobPath = FileOutputCommitter.getJobAttemptPath(context, getOutputPath());
     hasUniqueAttemptIds = jobId.equals(context.getJobID().toString());
@@ -72,7 +76,7 @@ final class MapReduceCommitter extends AtomicCommitter {
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
     if (!client.exists(getStagingPath(NEW_OUTPUT_FLAG))) {
-      return CommitRules.APPEND;
+      return existingOutputRules;
     }
     Path evidence =
         isMarkingSuccess(context)

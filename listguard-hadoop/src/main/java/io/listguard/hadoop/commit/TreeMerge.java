@@ -10,6 +10,7 @@ import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
 import io.listguard.hadoop.HadoopErrors;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
+import io.listguard.hadoop.commit.CommitRules.MergeMode;
 import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ record TreeMerge(ListGuardClient client, CommitRules rules) {
       for (List<Move> group : Lists.partition(level, MAX_CONCURRENT_DIRECTORIES)) {
         for (Inspection inspection :
             HadoopErrors.awaitResult(Futures.mapAll(group, this::inspectMove))) {
-          boolean replaceable = rules.replacePartitions() && !inspection.move().equals(root);
+          boolean replaceable =
+              rules.mode() == MergeMode.REPLACE_PARTITIONS && !inspection.move().equals(root);
           nextLevel.addAll(planMove(inspection, replaceable, batch));
         }
       }
@@ -101,8 +103,8 @@ record TreeMerge(ListGuardClient client, CommitRules rules) {
       if (entry.isDirectory() || getAction(child) != null) {
         remaining.add(child);
       } else {
-        // A file such as _SUCCESS is replaced, but a name clash must not destroy data.
-        batch.rename(child.source(), child.destination(), entry.name().startsWith("_"));
+        boolean overwrite = rules.mode() == MergeMode.REPLACE_FILES || entry.name().startsWith("_");
+        batch.rename(child.source(), child.destination(), overwrite);
       }
     }
     return remaining;

@@ -20,32 +20,37 @@ import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtoc
  * <p>No overridden method has a Scala collection in its signature, so that one class file links
  * with Scala 2.12 and 2.13.
  */
-public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol {
+public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol
+    permits DefaultCommitProtocol {
   private static final long serialVersionUID = 1L;
 
   private final String jobId;
   private final String outputPath;
   private final boolean replacePartitions;
+  private final boolean atomic;
   private final List<Path> deletedPaths = new ArrayList<>();
 
   public AtomicCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite) {
+    this(jobId, outputPath, dynamicPartitionOverwrite, isListGuardPath(outputPath));
+  }
+
+  AtomicCommitProtocol(
+      String jobId, String outputPath, boolean dynamicPartitionOverwrite, boolean atomic) {
     // Without a path, the superclass makes no call that could fail a job after its commit.
-    super(
-        jobId,
-        isListGuardPath(outputPath) ? "" : outputPath,
-        dynamicPartitionOverwrite && !isListGuardPath(outputPath));
+    super(jobId, atomic ? "" : outputPath, dynamicPartitionOverwrite && !atomic);
+    this.atomic = atomic;
     this.jobId = jobId;
     this.outputPath = outputPath;
     this.replacePartitions = dynamicPartitionOverwrite;
   }
 
-  private static boolean isListGuardPath(String path) {
+  static boolean isListGuardPath(String path) {
     return path.startsWith(ListGuardFileSystem.SCHEME + ":");
   }
 
   @Override
   public OutputCommitter setupCommitter(TaskAttemptContext context) {
-    if (!isListGuardPath(outputPath)) {
+    if (!atomic) {
       return super.setupCommitter(context);
     }
     try {
@@ -58,19 +63,24 @@ public final class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtocol
 
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
-    return isListGuardPath(outputPath)
-        ? deletedPaths.add(path)
-        : super.deleteWithJob(fileSystem, path, recursive);
+    return atomic ? deletedPaths.add(path) : super.deleteWithJob(fileSystem, path, recursive);
   }
 
   @Override
   public String newTaskTempFileAbsPath(
       TaskAttemptContext context, String directory, FileNameSpec fileName) {
-    if (isListGuardPath(outputPath)) {
+    if (atomic) {
       throw new UnsupportedOperationException(
           "Cannot commit the custom partition location %s atomically; unset %s"
               .formatted(directory, "spark.sql.sources.commitProtocolClass"));
     }
     return super.newTaskTempFileAbsPath(context, directory, fileName);
+  }
+
+  /** Lets the tasks of any other write run on executors that lack this jar. */
+  Object writeReplace() {
+    return atomic
+        ? this
+        : new SQLHadoopMapReduceCommitProtocol(jobId, outputPath, replacePartitions);
   }
 }

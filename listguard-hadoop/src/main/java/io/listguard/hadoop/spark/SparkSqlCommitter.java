@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.hadoop.commit.CommitRules;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
+import io.listguard.hadoop.commit.CommitRules.MergeMode;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -131,7 +132,8 @@ public final class SparkSqlCommitter extends AtomicCommitter {
           (unused, action) ->
               action == ConflictAction.REPLACE_IF_EMPTY ? action : ConflictAction.REPLACE);
     }
-    return new CommitRules(actions, replacePartitions);
+    return new CommitRules(
+        actions, replacePartitions ? MergeMode.REPLACE_PARTITIONS : MergeMode.ADD_FILES);
   }
 
   /** Refuses a commit after which Spark's update of the catalog would fail or hide rows. */

@@ -62,7 +62,7 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
    * own mode is, and adds the table to the catalog afterwards.
    */
   Optional<CreateDataSourceTableAsSelectCommand> findTableCreation() {
-    Long rootId = getExecutionId(SQLExecution.EXECUTION_ROOT_ID_KEY());
+    Long rootId = getExecutionId("spark.sql.execution.root.id");
     Long id = getExecutionId(SQLExecution.EXECUTION_ID_KEY());
     if (rootId == null || id == null || plan.catalogTable().isDefined()) {
       return Optional.empty();

@@ -1,0 +1,64 @@
+package io.listguard.hadoop.spark;
+
+import io.listguard.hadoop.CommitterDefaults;
+import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.hadoop.commit.DefaultCommitterFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+
+/**
+ * The protocol of a session that names none. It behaves as Spark's own for a write that chooses a
+ * committer, or that the atomic one would fail. The driver decides, and the tasks get its decision.
+ */
+public final class DefaultCommitProtocol extends AtomicCommitProtocol {
+  private static final long serialVersionUID = 1L;
+
+  private static final List<String> ATOMIC_FACTORIES =
+      List.of(DefaultCommitterFactory.class.getName(), AtomicCommitterFactory.class.getName());
+
+  public DefaultCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite)
+      throws IOException {
+    super(
+        jobId,
+        outputPath,
+        dynamicPartitionOverwrite,
+        isListGuardPath(outputPath) && canCommitAtomically(new Path(outputPath)));
+  }
+
+  private static boolean canCommitAtomically(Path output) throws IOException {
+    List<WriteCommand> commands = WriteCommand.findRunning(output);
+    for (WriteCommand command : commands) {
+      Configuration configuration =
+          command.session().newHadoopConfWithOptions(command.plan().options());
+      // A format from another library may bring its own committer.
+      if (!command.plan().fileFormat().getClass().getName().startsWith("org.apache.spark.")
+          || namesCommitter(configuration)
+          || requestsParquetSummary(configuration)
+          || !DefaultCommitterFactory.canReplaceStockCommitter(output, configuration)
+          || command.hasCustomLocations()) {
+        return false;
+      }
+    }
+    return !commands.isEmpty();
+  }
+
+  private static boolean namesCommitter(Configuration configuration) {
+    String factory = configuration.getTrimmed(CommitterDefaults.FACTORY_KEY);
+    return (factory != null && !ATOMIC_FACTORIES.contains(factory))
+        || Stream.of(
+                PathOutputCommitterFactory.COMMITTER_FACTORY_CLASS,
+                "spark.sql.sources.outputCommitterClass",
+                "spark.sql.parquet.output.committer.class")
+            .anyMatch(key -> !configuration.getTrimmed(key, "").isEmpty());
+  }
+
+  /** Only Parquet's own committer writes the summary files. */
+  private static boolean requestsParquetSummary(Configuration configuration) {
+    return configuration.getBoolean("parquet.enable.summary-metadata", false)
+        || !configuration.get("parquet.summary.metadata.level", "none").equalsIgnoreCase("none");
+  }
+}

@@ -1,0 +1,105 @@
+package io.listguard.hadoop;
+
+import static io.listguard.hadoop.CommitterJob.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.hadoop.commit.AtomicCommitter;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Right;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A job without committer settings commits atomically, and an explicit choice is kept. */
+class DefaultCommitterIT {
+  private final String parent = "/" + UUID.randomUUID();
+
+  @Test
+  void jobOfAnUnknownEngineKeepsTheStockCommitter() throws IOException {
+    CommitterJob job = createSubmittedJob(parent + "/table");
+    assertThat(job.createCommitter(0)).isInstanceOf(AtomicCommitter.class);
+
+    job.configuration.unset(MRJobConfig.MAPREDUCE_JOB_DIR);
+
+    assertThat(job.createCommitter(0)).isExactlyInstanceOf(FileOutputCommitter.class);
+  }
+
+  @Test
+  void jobThatCannotWriteBesideItsOutputKeepsTheStockCommitter() throws IOException {
+    SharedCluster.getFileSystem().mkdirs(new Path(parent));
+    CommitterJob job = createSubmittedJob(parent + "/table");
+    job.configuration.set("fs.listguard.token", createToken(parent + "/table"));
+    job.configuration.setBoolean("fs.listguard.impl.disable.cache", true);
+
+    assertThat(job.createCommitter(0)).isExactlyInstanceOf(FileOutputCommitter.class);
+    job.setupJob().runTask(0, "part-0").commitJob();
+    assertThat(listFiles(parent)).containsExactly("table/_SUCCESS", "table/part-0");
+  }
+
+  @Test
+  @Tag("spark")
+  void defaultsApplyOnSpark3() throws Exception {
+    checkCommitters(Programs.resolveSpark("spark-sql_2.12", "3.5.10"), "none");
+  }
+
+  @Test
+  @Tag("spark")
+  void defaultsApplyOnSpark4() throws Exception {
+    checkCommitters(Programs.resolveSpark("spark-sql_2.13", "4.3.0"), "s3a,listguard");
+  }
+
+  private void checkCommitters(String classPath, String recursiveListingSchemes) throws Exception {
+    List<String> lines =
+        Programs.runSpark(
+            classPath, DefaultCommitterJobs.class.getName(), SharedCluster.getUri() + parent);
+
+    assertThat(lines)
+        .containsExactly(
+            "parquet atomic 2",
+            "orc atomic 2",
+            "text atomic 2",
+            "stock_algorithm stock 2",
+            "own_committer stock 2",
+            "own_factory stock 2",
+            "summary stock 2",
+            "custom_location stock 2",
+            "rdd atomic 2",
+            "rdd atomic 2",
+            "mapreduce atomic 4",
+            "own_protocol stock 2",
+            "own_protocol_text atomic 2",
+            recursiveListingSchemes);
+  }
+
+  private static CommitterJob createSubmittedJob(String output) {
+    SharedCluster.getFileSystem();
+    var job = new CommitterJob(output, 1);
+    job.configuration.set(
+        CommitterDefaults.FACTORY_KEY,
+        SharedCluster.createConfiguration().get(CommitterDefaults.FACTORY_KEY));
+    job.configuration.set(MRJobConfig.MAPREDUCE_JOB_DIR, "/submitted");
+    return job;
+  }
+
+  private static String createToken(String writablePath) throws IOException {
+    var principal =
+        Principal.newBuilder()
+            .setTokenId(HexFormat.of().toHexDigits(new Random().nextLong()))
+            .setName("job");
+    principal.addGrantsBuilder().setRight(Right.RIGHT_WRITE).setPath(writablePath);
+    var request = AdminRequest.newBuilder().setCreateToken(principal).build();
+    return SharedCluster.getFileSystem()
+        .getClient()
+        .sendAdmin(request, Duration.ofSeconds(30))
+        .getToken();
+  }
+}
