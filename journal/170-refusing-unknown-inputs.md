@@ -14,6 +14,9 @@ The cost is that a client's new default header is an outage until it is added.
 Wrong guess: the model says that only requests with a body carry a checksum. The Java SDK sends `x-amz-checksum-crc32` with GetObject, and 27 tests failed.
 The header is now verified against the body on every operation but CompleteMultipartUpload, where it means the whole object.
 
+That cost showed at once: AWS CLI 2.36 sends `x-amz-object-annotation-directive: EXCLUDE` with every copy, which the model of botocore 1.43.11 does not have.
+`ExternalClientsIT` is the guard: run it with the newest clients before a release.
+
 ## Part checksums in a completion
 
 | option | result |

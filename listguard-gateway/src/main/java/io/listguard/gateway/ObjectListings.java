@@ -2,6 +2,7 @@ package io.listguard.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Utf8;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
@@ -51,6 +52,7 @@ final class ObjectListings {
     pageSize = request.maxKeys();
     if (request.continuationToken() != null) {
       String[] fields = request.continuationToken().split("\\.", 2);
+      Preconditions.checkArgument(!fields[0].isEmpty(), "continuation-token is malformed");
       indexToken = fields[0];
       if (fields.length > 1) {
         lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);

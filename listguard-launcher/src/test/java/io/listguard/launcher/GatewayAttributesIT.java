@@ -178,7 +178,10 @@ class GatewayAttributesIT {
   @Test
   void copyFollowsItsDirectives() {
     putObject(s3, "copied/source", 1);
-    copyObject("copied/source", "copied/default", Map.of("content-language", "ignored"));
+    copyObject(
+        "copied/source",
+        "copied/default",
+        Map.of("content-language", "ignored", "x-amz-object-annotation-directive", "EXCLUDE"));
     assertThat(readAttributes(s3, "copied/default")).isEqualTo(merge(CONTENT, TAGS));
     copyObject(
         "copied/source",

@@ -354,6 +354,7 @@ class GatewayRequestsIT {
     assertThat(s3.listBuckets(list -> list.prefix(bucket + "x")).buckets()).isEmpty();
     assertThat(s3.getBucketLocation(get -> get.bucket(bucket)).locationConstraintAsString())
         .isEmpty();
+    assertThat(s3.getBucketVersioning(get -> get.bucket(bucket)).status()).isNull();
     assertThat(s3.headBucket(head -> head.bucket(bucket)).bucketRegion()).isEqualTo("us-east-1");
   }
 }

@@ -122,6 +122,9 @@ final class Exchange {
       case LIST_UPLOADS -> bucket.listUploads(request);
       case HEAD_BUCKET -> CompletableFuture.completedFuture(bucket.headBucket());
       case GET_LOCATION -> CompletableFuture.completedFuture(bucket.getLocation());
+      case GET_VERSIONING ->
+          CompletableFuture.completedFuture(
+              new XmlBuilder("VersioningConfiguration").toResponse(200));
       case LIST_BUCKETS ->
           CompletableFuture.completedFuture(bucket.listBuckets(request, bucketName));
       case PUT, UPLOAD_PART ->

@@ -74,6 +74,9 @@ record RequestHead(
             if (bucket.isEmpty()) {
               yield S3Operation.LIST_BUCKETS;
             }
+            if (parameters.containsKey("versioning")) {
+              yield S3Operation.GET_VERSIONING;
+            }
             yield parameters.containsKey("location")
                 ? S3Operation.GET_LOCATION
                 : uploads ? S3Operation.LIST_UPLOADS : S3Operation.LIST;

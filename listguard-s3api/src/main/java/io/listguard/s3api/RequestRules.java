@@ -10,6 +10,7 @@ import static io.listguard.s3api.S3Operation.DELETE_OBJECTS;
 import static io.listguard.s3api.S3Operation.GET;
 import static io.listguard.s3api.S3Operation.GET_LOCATION;
 import static io.listguard.s3api.S3Operation.GET_TAGS;
+import static io.listguard.s3api.S3Operation.GET_VERSIONING;
 import static io.listguard.s3api.S3Operation.HEAD;
 import static io.listguard.s3api.S3Operation.HEAD_BUCKET;
 import static io.listguard.s3api.S3Operation.LIST;
@@ -93,6 +94,7 @@ final class RequestRules {
     addRule("?max-uploads", requireValues("[1-9][0-9]{0,8}"), LIST_UPLOADS);
     addRule("?delimiter", supportValues(""), LIST_UPLOADS);
     addRule("?location", ANY, GET_LOCATION);
+    addRule("?versioning", ANY, GET_VERSIONING);
     addRule("?prefix ?bucket-region", ANY, LIST_BUCKETS);
     addRule("?max-buckets", requireValues("[1-9][0-9]{0,4}"), LIST_BUCKETS);
 
@@ -119,6 +121,7 @@ final class RequestRules {
         "x-amz-metadata-directive x-amz-tagging-directive",
         requireValues("(?i)COPY|REPLACE"),
         creations);
+    addRule("x-amz-object-annotation-directive", supportValues("EXCLUDE"), COPY);
     addRule("x-amz-copy-source-range", requireValues("bytes=\\d{1,18}-\\d{1,18}"), COPY_PART);
     // SDKs add a client token to every rename. A repeated rename is a new request.
     addRule("?renameObject x-amz-rename-source x-amz-client-token", ANY, RENAME);

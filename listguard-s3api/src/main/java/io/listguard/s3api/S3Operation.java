@@ -10,6 +10,7 @@ public enum S3Operation {
   LIST_BUCKETS,
   HEAD_BUCKET,
   GET_LOCATION,
+  GET_VERSIONING,
   PUT,
   COPY,
   RENAME,
