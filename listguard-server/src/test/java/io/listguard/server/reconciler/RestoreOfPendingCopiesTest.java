@@ -1,0 +1,109 @@
+package io.listguard.server.reconciler;
+
+import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.server.backup.BackupWriter;
+import io.listguard.server.backup.Difference;
+import io.listguard.server.backup.Restore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoreOfPendingCopiesTest {
+  @TempDir Path directory;
+  private ReconcilerFixture fixture;
+  private final FixtureBackupConnection connection = new FixtureBackupConnection(() -> fixture);
+  private final List<Difference> differences = new ArrayList<>();
+
+  /** The copies block each other, so the files move through staging keys after the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void swappedDirectoriesFromTheStoreAreRestoredFromStagingKeys(boolean firstFormat)
+      throws IOException {
+    List<String> keys = List.of("a/f", "a/sub/f", "b/f", "b/sub/f");
+    fixture =
+        new ReconcilerFixture(
+            1, 100, Map.of(), bucket -> keys.forEach(key -> bucket.putObject(key, key)));
+    fixture.renamePath("/a", "/temporary");
+    fixture.renamePath("/b", "/a");
+    fixture.renamePath("/temporary", "/b");
+    Path file = directory.resolve("backup");
+    BackupWriter.writeBackup(connection, file);
+    for (int i = 0; i < 1000 && fixture.bucket.getContents().keySet().containsAll(keys); i++) {
+      fixture.world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(fixture.bucket.getContents().keySet()).anyMatch(StagingKeys::isStagingKey);
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+
+    Restore.restoreBackup(connection, firstFormat ? convertHeader(file) : file, differences::add);
+
+    assertThat(differences).allMatch(difference -> difference.kind() == Difference.Kind.ORPHANED);
+    assertThat(keys)
+        .map(key -> fixture.readFile("/" + key))
+        .containsExactly("b/f", "b/sub/f", "a/f", "a/sub/f");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(fixture.bucket.getContents())
+        .containsEntry("a/f", "b/f")
+        .containsEntry("b/sub/f", "a/sub/f");
+  }
+
+  /** With a header of format version 1, a restore recognizes copies by their ETags. */
+  private Path convertHeader(Path file) throws IOException {
+    Path converted = directory.resolve("converted");
+    try (var input = new GZIPInputStream(Files.newInputStream(file));
+        var output = new GZIPOutputStream(Files.newOutputStream(converted))) {
+      BackupHeader.parseDelimitedFrom(input).toBuilder()
+          .setFormatVersion(1)
+          .clearStartEpochSecond()
+          .build()
+          .writeDelimitedTo(output);
+      input.transferTo(output);
+    }
+    return converted;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldClustersUploadsEndAndAProducersUploadStays(boolean emptyOwnershipObject)
+      throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1, 100, Map.of("reconciler.copy-delay-percent", "100000"), bucket -> {});
+    fixture.putFile("/pending", "content");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    Path file = directory.resolve("backup");
+    BackupWriter.writeBackup(connection, file);
+    fixture.killCluster();
+    long startNanos = fixture.world.nanoTime();
+    for (String key : List.of("pending", StagingKeys.PREFIX + "upload", "producer")) {
+      fixture.bucket.awaitRequest(store -> store.createUpload(key, ObjectMetadata.EMPTY, null));
+    }
+    if (emptyOwnershipObject) {
+      fixture.bucket.putObject(BucketOwnership.PREFIX + ReconcilerFixture.INCARNATION, "");
+      fixture.world.runFor(LAG);
+    }
+    fixture.startEmptyCluster(2);
+
+    Restore.restoreBackup(connection, file, differences::add);
+
+    assertThat(fixture.bucket.awaitRequest(store -> store.listUploads("", null)).uploads())
+        .map(pending -> pending.upload().key())
+        .containsExactly("producer");
+    // That upload could be one whose completion the old cluster signed for an hour.
+    assertThat(Duration.ofNanos(fixture.world.nanoTime() - startNanos).toHours())
+        .isEqualTo(emptyOwnershipObject ? 1 : 0);
+  }
+}
