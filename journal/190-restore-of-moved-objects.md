@@ -30,7 +30,7 @@ format 1 fall back on the ETag.
 
 | limit | now |
 | --- | --- |
-| An unfinished delete of another producer's object stayed hidden, and blocked copies until an operator acted. | The backup has the ownership rows, so the object moves to lost+found. Recording releases, claims and deleted directories instead would have needed three scans and a walk. |
+| An unfinished delete of another producer's object stayed hidden, and blocked copies until an operator acted. | The backup has the ownership rows, so the object moves to lost+found. At first that also moved a direct writer's newer object at a released key, so the backup has the dates of releases and claims too. |
 | A copy within 3 s of the backup was orphaned. | Near the backup's date the stamp and the claims decide, with one HEAD. |
 | Every empty file and directory was dropped when its directory lost all other files. | That dropped unchanged ones. Only `_SUCCESS` still is, and a directory whose recorded marker is gone. |
 | A direct write to the key of a staged file replaced the file. | The file stays, as in the old cluster. |
@@ -39,3 +39,6 @@ format 1 fall back on the ETag.
 
 After these changes, the first 900 seeds found two more faults. A file that took the name of a directory in a merged directory was reported as added, but
 shadowed (seed 31). And a copy under another directory's backing prefix made that directory seem to have had a subdirectory, which an old marker then created (seed 609).
+
+With a stale replica that lists deleted objects, it found that a delete which the old cluster verified after the backup left no retained tombstone in the new one (seed 236).
+The restore now retains one for each key that was owned at the backup and has no object. A stale prefix also made a directory replace a file (seed 40).

@@ -110,7 +110,11 @@ public final class BackupService {
               }
               if (request.getHoldEpochSecond() != 0) {
                 return rows.hasEarlierHold(request.getHoldEpochSecond())
-                    .thenApply(held -> BackupPage.newBuilder().setHeld(held).build());
+                    .thenApply(
+                        held ->
+                            BackupPage.newBuilder()
+                                .setHeld(held && !request.getIgnoreHolds())
+                                .build());
               }
               return request.getAdoptedPrefix().isEmpty()
                   ? readSlots(request)
@@ -163,7 +167,10 @@ public final class BackupService {
             held ->
                 index
                     .takeTimestamp()
-                    .thenCompose(now -> findImportTimestamp(request.getDirectoryId(), now, held)))
+                    .thenCompose(
+                        now ->
+                            findImportTimestamp(
+                                request.getDirectoryId(), now, held && !request.getIgnoreHolds())))
         .thenCompose(
             timestamp ->
                 timestamp == 0

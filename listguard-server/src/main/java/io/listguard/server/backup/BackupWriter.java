@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -33,6 +34,9 @@ import java.util.zip.GZIPOutputStream;
 public final class BackupWriter {
   private static final int ENTRIES_PER_PROGRESS_REPORT = 1_000_000;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A hold that cannot run, as in a cluster that was replaced, must not prevent a backup. */
+  private static final long MAX_POLL_COUNT = Duration.ofHours(1).dividedBy(POLL_INTERVAL);
 
   /**
    * A directory that is being read.
@@ -55,6 +59,7 @@ public final class BackupWriter {
   private final BackupConnection connection;
   private final OutputStream output;
   private final Queue<TaskRunner.Task> adoptionTasks = new ConcurrentLinkedQueue<>();
+  private final AtomicLong pollCount = new AtomicLong();
   private long entryCount;
 
   private BackupWriter(BackupConnection connection, OutputStream output) {
@@ -93,14 +98,19 @@ public final class BackupWriter {
   }
 
   private BackupPage readPage(BackupPageRequest request) throws IOException {
-    for (int attempt = 0; ; attempt++) {
+    while (true) {
+      var attempt = request.toBuilder().setIgnoreHolds(pollCount.get() >= MAX_POLL_COUNT);
       BackupPage page =
-          connection.sendRequest(BackupRequest.newBuilder().setReadPage(request)).getPage();
+          connection.sendRequest(BackupRequest.newBuilder().setReadPage(attempt)).getPage();
       if (!page.getHeld()) {
         return page;
       }
-      if (attempt == 0) {
+      long count = pollCount.incrementAndGet();
+      if (count == 1) {
         connection.reportProgress("Waiting for the import of renamed or deleted directories");
+      } else if (count == MAX_POLL_COUNT) {
+        connection.reportProgress(
+            "That import has not ended, so a restore may put files of those directories in lost+found. Check `listguard status`, and repeat the backup");
       }
       connection.sleep(POLL_INTERVAL);
     }

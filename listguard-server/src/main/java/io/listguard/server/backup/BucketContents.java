@@ -57,6 +57,8 @@ final class BucketContents {
   private final Map<String, RetainedKey> retainedObjects = new HashMap<>();
   private final Map<String, RetainedKey> retainedPrefixes = new HashMap<>();
   private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
+  private final Set<String> ownedKeys = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> ownedSeconds = new ConcurrentHashMap<>();
   private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
   private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
   private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
@@ -236,6 +238,28 @@ final class BucketContents {
   /** Records that a file with another natural key has its bytes at {@code key} in the backup. */
   void addSourceKey(String key) {
     sourceKeys.add(key);
+  }
+
+  /** Records that the old cluster owned the object at {@code key}, if it is unreferenced. */
+  void addOwnedKey(String key) {
+    if (unreferenced.containsKey(key)) {
+      ownedKeys.add(key);
+    }
+  }
+
+  /** Records that an unreferenced object at {@code key} is a direct write if it is any later. */
+  void addOwnedSecond(String key, long second) {
+    if (unreferenced.containsKey(key)) {
+      ownedSeconds.merge(key, second, Math::max);
+    }
+  }
+
+  /** Returns whether the old cluster would have deleted another producer's {@code object}. */
+  boolean wasOwned(ObjectSummary object) throws IOException {
+    return (ownedKeys.contains(object.key()) || isSourceKey(object.key()))
+        && object.lastModified().getEpochSecond()
+            <= ownedSeconds.getOrDefault(object.key(), Long.MAX_VALUE)
+        && !isWrittenAfterBackup(object);
   }
 
   boolean isSourceKey(String key) {

@@ -36,6 +36,8 @@ record FileLocator(BucketContents bucket) {
    */
   @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object, long renameSecond)
       throws IOException {
+    bucket.addOwnedSecond(
+        file.getFile().getObjectKey(), Math.max(renameSecond, StoreView.getObjectSecond(file)));
     Entry source = findSource(file, renameSecond);
     if (object == null) {
       return source;
@@ -117,8 +119,7 @@ record FileLocator(BucketContents bucket) {
         .getFileBuilder()
         .setObjectKey(object.key())
         .setObjectEtag(redundantEtag ? "" : object.etag());
-    if (!object.key().equals(file.getFile().getObjectKey())
-        || second > StoreView.getObjectSecond(file)) {
+    if (!object.key().equals(file.getFile().getObjectKey())) {
       switched.getFileBuilder().setCopyEpochSecond(second);
     }
     return switched.build();

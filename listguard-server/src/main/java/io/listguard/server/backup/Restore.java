@@ -72,7 +72,8 @@ public final class Restore {
     restore.restoreRetainedTombstones(file);
     restore.comparePages(file);
     restore.finishDirectories();
-    restore.finishRestore(clusterId, restore.restoreOwnedKeys(file));
+    restore.restoreOwnedKeys(file);
+    restore.finishRestore(clusterId);
   }
 
   /** Leaves the root merged with the bucket, and gives the staging objects entries. */
@@ -82,7 +83,7 @@ public final class Restore {
     var restore = new Restore(connection, header, report);
     String clusterId = restore.takeOverBucket(keys -> Set.of());
     restore.finishDirectories();
-    restore.finishRestore(clusterId, Set.of());
+    restore.finishRestore(clusterId);
   }
 
   /** Returns the new cluster's id, once the bucket no longer changes. */
@@ -130,16 +131,13 @@ public final class Restore {
     return selected;
   }
 
-  /** Returns the keys of the unreferenced objects that the old cluster would have deleted. */
-  private Set<String> restoreOwnedKeys(Path file) throws IOException {
-    Set<String> unreferencedKeys = new HashSet<>();
+  private void restoreOwnedKeys(Path file) throws IOException {
     BackupReader.readFile(
         file,
         page -> {
           List<String> keys = page.getRows().getOwnedKeysList();
-          keys.stream()
-              .filter(key -> bucket.findUnreferenced(key) != null)
-              .forEach(unreferencedKeys::add);
+          keys.forEach(bucket::addOwnedKey);
+          page.getRows().getOwnedSecondsByKeyMap().forEach(bucket::addOwnedSecond);
           if (!keys.isEmpty()) {
             tasks.startTask(
                 () -> {
@@ -149,7 +147,6 @@ public final class Restore {
           }
         });
     tasks.awaitTasks();
-    return unreferencedKeys;
   }
 
   private void restoreRetainedTombstones(Path file) throws IOException {
@@ -211,13 +208,13 @@ public final class Restore {
     runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
   }
 
-  private void finishRestore(String clusterId, Set<String> ownedKeys) throws IOException {
+  private void finishRestore(String clusterId) throws IOException {
     RestoredDirectory lostAndFound =
         rootTarget.resolveChild("lost+found-" + clusterId, Entry.getDefaultInstance());
     for (ObjectSummary object : bucket.getUnreferenced()) {
       tasks.startTask(
           () -> {
-            keepUnreferenced(object, ownedKeys.contains(object.key()), lostAndFound);
+            keepUnreferenced(object, lostAndFound);
             return List.of();
           });
     }
@@ -242,16 +239,14 @@ public final class Restore {
     tasks.awaitTasks();
   }
 
-  private void keepUnreferenced(ObjectSummary object, boolean owned, RestoredDirectory lostAndFound)
+  private void keepUnreferenced(ObjectSummary object, RestoredDirectory lostAndFound)
       throws IOException {
     String key = object.key();
     ObjectHead head = bucket.findHead(object).orElse(null);
     if (head == null) {
       return;
     }
-    boolean released =
-        (owned || bucket.isSourceKey(key)) && !bucket.isWrittenAfterBackup(head.summary());
-    if (!released && !BackupSupport.isWrittenByListGuard(head)) {
+    if (!BackupSupport.isWrittenByListGuard(head) && !bucket.wasOwned(head.summary())) {
       report.accept(new Difference(Difference.Kind.HIDDEN, "/" + key, key));
       return;
     }

@@ -15,6 +15,8 @@ import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.reconciler.proto.ReleasedObject;
+import io.listguard.server.reconciler.proto.ReleasedVersions;
 import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Rows;
@@ -28,6 +30,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The reconciler's rows in a backup. They have no history, so they are read after its snapshot. */
 public final class BackupRows {
   private static final int PAGE_SIZE = 4096;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** In the order in which an object passes through them, so that a scan misses none. */
+  private static final List<Table> TABLES =
+      List.of(Table.RELEASED_OBJECT, Table.CLAIM, Table.OWNED_OBJECT, Table.RETAINED_TOMBSTONE);
 
   private final ReconcilerContext context;
 
@@ -120,40 +127,48 @@ public final class BackupRows {
   public CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
     RowCursor cursor = request.getCursor();
     int partitionCount = context.index().getPartitionCount();
-    if (cursor.getPartition() < 0 || cursor.getPartition() >= partitionCount) {
+    if (cursor.getPartition() < 0
+        || cursor.getPartition() >= partitionCount
+        || cursor.getTableIndex() < 0
+        || cursor.getTableIndex() >= TABLES.size()) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
-          "cursor.partition " + cursor.getPartition() + " is not below " + partitionCount);
+          "The cursor has no partition %d or no table_index %d"
+              .formatted(cursor.getPartition(), cursor.getTableIndex()));
     }
-    KeyBuilder table =
-        (cursor.getRetained() ? Table.RETAINED_TOMBSTONE : Table.OWNED_OBJECT).newKey();
+    KeyBuilder table = TABLES.get(cursor.getTableIndex()).newKey();
     ByteString start = table.build().concat(cursor.getStartKey());
     return context
         .rows()
         .runQueries(
             cursor.getPartition(),
             List.of(RowFinder.createRangeQuery(start, table.buildPrefixEnd(), PAGE_SIZE)))
-        .thenApply(
-            results -> {
-              List<StoredRow> rows = results.get(0);
-              var page = BackupPage.newBuilder();
-              RowPage.Builder contents = page.getRowsBuilder();
-              rows.forEach(row -> addRow(contents, row));
-              RowCursor.Builder next = cursor.toBuilder();
-              if (rows.size() == PAGE_SIZE) {
-                ByteString lastKey = rows.get(PAGE_SIZE - 1).address().key();
-                next.setStartKey(RowFinder.getSuccessor(lastKey).substring(table.build().size()));
-              } else {
-                next.clearStartKey().setPartition(cursor.getPartition() + 1);
-              }
-              if (next.getPartition() == partitionCount && !cursor.getRetained()) {
-                next.setPartition(0).setRetained(true);
-              }
-              if (next.getPartition() < partitionCount) {
-                page.setNextRequest(request.toBuilder().setCursor(next));
-              }
-              return page.build();
-            });
+        .thenApply(results -> toPage(request, results.get(0)));
+  }
+
+  private BackupPage toPage(BackupPageRequest request, List<StoredRow> rows) {
+    RowCursor cursor = request.getCursor();
+    var page = BackupPage.newBuilder();
+    RowPage.Builder contents = page.getRowsBuilder();
+    int rowCount = 0;
+    for (int byteCount = 0; rowCount < rows.size() && byteCount < MAX_PAGE_BYTES; rowCount++) {
+      StoredRow row = rows.get(rowCount);
+      addRow(contents, row);
+      byteCount += row.address().key().size() + row.value().size();
+    }
+    var next = RowCursor.newBuilder().setTableIndex(cursor.getTableIndex());
+    if (rowCount < rows.size() || rowCount == PAGE_SIZE) {
+      next.setPartition(cursor.getPartition())
+          .setStartKey(RowFinder.getSuccessor(rows.get(rowCount - 1).address().key()).substring(1));
+    } else if (cursor.getPartition() + 1 < context.index().getPartitionCount()) {
+      next.setPartition(cursor.getPartition() + 1);
+    } else {
+      next.setTableIndex(cursor.getTableIndex() + 1);
+    }
+    if (next.getTableIndex() < TABLES.size()) {
+      page.setNextRequest(request.toBuilder().setCursor(next));
+    }
+    return page.build();
   }
 
   /** Writes the rows of {@code keys}, whose retention starts again. */
@@ -196,18 +211,42 @@ public final class BackupRows {
             deleted -> context.retained().retainObjects(Maps.toMap(deleted, key -> cutoffSecond)));
   }
 
-  /** Both tables spell their keys alike. */
   private static void addRow(RowPage.Builder page, StoredRow row) {
-    String key = Schema.getRetainedKey(row);
-    if (Table.RETAINED_TOMBSTONE.contains(row.address().key())) {
+    ByteString rowKey = row.address().key();
+    if (Table.RELEASED_OBJECT.contains(rowKey)) {
+      String prefix = Schema.getParentPrefix(Schema.getObjectKey(row));
+      row.parse(ReleasedObject.parser())
+          .getVersionsMap()
+          .forEach((name, versions) -> addVersions(page, prefix + name, versions));
+    } else if (Table.CLAIM.contains(rowKey)) {
+      ClaimRows.parseClaims(row)
+          .forEach(
+              (key, claim) -> {
+                if (claim.hasWrite()) {
+                  page.putOwnedSecondsByKey(key, 0);
+                } else {
+                  addVersions(page, key, claim.getVersions());
+                }
+              });
+    } else if (Table.RETAINED_TOMBSTONE.contains(rowKey)) {
       RetainedTombstone tombstone = RetainedTombstones.parse(row);
       page.addRetainedKeysBuilder()
-          .setKey(key)
+          .setKey(Schema.getRetainedKey(row))
           .setPrefix(Schema.isRetainedPrefix(row))
           .setEpochSecond(tombstone.getEpochSecond())
           .setVerified(tombstone.getVerified());
-    } else if (StagingKeys.isNaturalKey(key)) {
-      page.addOwnedKeys(key);
+    } else {
+      // An ownership row spells its key as a retained tombstone does.
+      Optional.of(Schema.getRetainedKey(row))
+          .filter(StagingKeys::isNaturalKey)
+          .ifPresent(page::addOwnedKeys);
+    }
+  }
+
+  private static void addVersions(RowPage.Builder page, String key, ReleasedVersions versions) {
+    if (versions.getEpochSecond() != 0) {
+      page.putOwnedSecondsByKey(
+          key, Math.max(versions.getEpochSecond(), versions.getAnyBeforeEpochSecond() - 1));
     }
   }
 }

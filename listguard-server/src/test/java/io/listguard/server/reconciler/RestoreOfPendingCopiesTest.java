@@ -8,6 +8,7 @@ import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
+import io.listguard.server.transaction.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +60,53 @@ class RestoreOfPendingCopiesTest {
     assertThat(fixture.bucket.getContents())
         .containsEntry("a/f", "b/f")
         .containsEntry("b/sub/f", "a/sub/f");
+  }
+
+  @Test
+  void laterDirectWritesStayAtTheirKeysAndOutliveTheirTombstones() throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of("reconciler.delete-grace-percent", "1000"),
+            bucket -> List.of("a/f", "g").forEach(key -> bucket.putObject(key, key)));
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.renamePath("/a", "/b");
+    fixture.deletePath("/g");
+    fixture.world.runFor(LAG);
+    fixture.bucket.putObject("a/late", "late");
+    fixture.bucket.putObject("g", "rewritten");
+    Path file = directory.resolve("backup");
+    BackupWriter.writeBackup(connection, file);
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+
+    Restore.restoreBackup(connection, file, differences::add);
+
+    assertThat(fixture.listKeys()).contains("b/f").doesNotContain("a/f", "b/late");
+    assertThat(differences)
+        .filteredOn(difference -> difference.kind() == Difference.Kind.ORPHANED)
+        .map(Difference::objectKey)
+        .containsExactly("a/f");
+    fixture.deletePath("/lost+found-2");
+    fixture.assertConvergesTo(Map.of("a/late", "late", "b/f", "a/f", "g", "rewritten"));
+    assertThat(fixture.listKeys()).containsExactly("a/", "a/late", "b/", "b/f", "g");
+  }
+
+  @Test
+  void aBackupEndsAlthoughAHoldCannotRun() throws IOException {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("a/f", "f"));
+    fixture.renamePath("/a", "/b");
+    fixture.bucket.putObject(BucketOwnership.PREFIX + 3, "");
+    Path file = directory.resolve("backup");
+
+    BackupWriter.writeBackup(connection, file);
+
+    assertThat(fixture.getCluster().countRows(Table.HOLD)).isOne();
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+    Restore.restoreBackup(connection, file, differences::add);
+    fixture.assertConvergesTo(Map.of("b/f", "f"));
   }
 
   /** With a header of format version 1, a restore recognizes copies by their ETags. */
