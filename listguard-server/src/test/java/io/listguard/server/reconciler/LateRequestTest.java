@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that take effect long after their deadline, or that race with a direct writer. */
 class LateRequestTest {
-  private static final Duration SLOW_BODY_DELAY = Duration.ofMinutes(3);
+  private static final Duration SLOW_BODY_DELAY = Duration.ofMinutes(20);
   private static final String LARGE_CONTENT = "x".repeat(ObjectStore.MIN_PART_BYTES + 1);
 
   private final ReconcilerFixture fixture =
