@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,16 +53,10 @@ class UpgradeIT {
                 .set("cluster.partitions", "2")
                 .addJvmOptions(ProcessRole.INDEX, "-XX:TieredStopAtLevel=1")
                 .create();
-        var store = new S3ObjectStore(S3Config.fromEnvironment(cluster.getEnvironment()));
         var client = ListGuardClient.builder().environment(cluster.getEnvironment()).build()) {
       cluster.getProcess("store-0").start();
       cluster.getProcess("store-0").awaitReady();
-      for (String line : Files.readAllLines(directory.resolve("objects.tsv"))) {
-        List<String> fields = Splitter.on('\t').splitToList(line);
-        store
-            .putObject(fields.get(0), UTF_8.encode(fields.get(1)), ObjectMetadata.EMPTY, null)
-            .join();
-      }
+      putObjects(cluster);
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
       Files.move(
           directory.resolve("data"),
@@ -73,6 +69,25 @@ class UpgradeIT {
       runCommand(cluster, "await-converged", "/");
       runCommand(cluster, "fsck", "/");
       checkNamespace(cluster, client);
+    }
+  }
+
+  /** Dates the objects before the fixture. With later dates they would be direct writes. */
+  private void putObjects(LocalCluster cluster) throws IOException {
+    Path objects = directory.resolve("objects.tsv");
+    Duration age = Duration.between(Files.getLastModifiedTime(objects).toInstant(), Instant.now());
+    try (var simulator = cluster.connectSimulator();
+        var store = new S3ObjectStore(S3Config.fromEnvironment(cluster.getEnvironment()))) {
+      simulator.configure(Map.of("simulator.clock-skew", -age.plusHours(1).toSeconds() + "s"));
+      // The client takes the time of its signatures from the refusal.
+      store.readClock().exceptionally(refusal -> Instant.EPOCH).join();
+      for (String line : Files.readAllLines(objects)) {
+        List<String> fields = Splitter.on('\t').splitToList(line);
+        store
+            .putObject(fields.get(0), UTF_8.encode(fields.get(1)), ObjectMetadata.EMPTY, null)
+            .join();
+      }
+      simulator.configure(Map.of("simulator.clock-skew", "0s"));
     }
   }
 
