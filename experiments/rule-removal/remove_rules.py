@@ -101,14 +101,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rules", nargs="*", help="names in rules.txt; by default all")
     parser.add_argument("--seeds", type=int, default=1000, help="the most seeds for one rule")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--step", type=int, default=1, help="3 runs only seeds of one kind")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent rules")
     arguments = parser.parse_args()
     # A row proves nothing unless the unpatched code passes the same seeds.
     rules = [Rule("control", "Nothing", {"Pruner": read_source("Pruner")})]
     rules += parse_rules(arguments.rules)
     print("| name | removed rule | seeds | violation |\n| --- | --- | --- | --- |")
+    first_seed, step = arguments.first_seed, arguments.step
+    seeds = range(first_seed, first_seed + step * arguments.seeds, step)
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        rows = [executor.submit(run_without_rule, rule, range(arguments.seeds)) for rule in rules]
+        rows = [executor.submit(run_without_rule, rule, seeds) for rule in rules]
         for row in as_completed(rows):
             print(row.result(), flush=True)
 

@@ -24,12 +24,15 @@ import io.listguard.server.testing.TestBucket;
 import io.listguard.server.transaction.PeerTransport;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.simulator.LoggedRequest;
 import io.listguard.verification.simulation.MessageGates.Message;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /** The real services of three index nodes, and real clients, on the simulated network and store. */
@@ -51,6 +54,7 @@ final class Deployment {
   final SimulatedCluster<RequestHandler> cluster;
   final OutcomeResolver outcomes;
   final MessageGates gates = new MessageGates();
+  private final List<SimpleMeterRegistry> registries = new ArrayList<>();
   private final Settings settings;
   private IntUnaryOperator partitionRoute = IntUnaryOperator.identity();
 
@@ -79,6 +83,24 @@ final class Deployment {
     outcomes = new OutcomeResolver(world, cluster);
   }
 
+  /** Starts a cluster on a new bucket, and waits until it reconciles. */
+  static Deployment startCluster(
+      SimulatedScheduler world, Parameters parameters, Consumer<LoggedRequest> log) {
+    var bucket = new TestBucket(world, parameters.lag(), parameters.longestRequest(), log);
+    bucket.getControl().configure(parameters.toStoreSettings());
+    var deployment =
+        new Deployment(
+            world,
+            bucket,
+            parameters.lag(),
+            parameters.longestRequest(),
+            parameters.toNodeSettings());
+    bucket.setMaxPageSize(parameters.maxPageSize());
+    // The reconciler starts one lag bound after the cluster.
+    world.runFor(parameters.lag().plusSeconds(3));
+    return deployment;
+  }
+
   /** Starts a cluster with another incarnation on the same bucket. */
   Deployment startSecondCluster() {
     return new Deployment(world, bucket, settings.with(NodeSettings.INCARNATION, "2"));
@@ -91,6 +113,8 @@ final class Deployment {
 
   private SimulatedCluster.Node<RequestHandler> startNode(
       int nodeId, SimulatedProcess process, PeerTransport peers) {
+    var metrics = new SimpleMeterRegistry();
+    registries.add(metrics);
     var services =
         new IndexServices(
             settings.with(NodeSettings.NODE_ID, String.valueOf(nodeId)),
@@ -102,10 +126,17 @@ final class Deployment {
                     () -> peers.call(findReceiver(peerId, request), request, timeout)),
             () -> SimulatedCluster.NODE_IDS,
             connectStore(process),
-            new SimpleMeterRegistry());
+            metrics);
     process.execute(services::start);
     return new SimulatedCluster.Node<>(
         process, services.getTransactions(), services.createHandler(handler -> handler));
+  }
+
+  /** Includes the alarms of the nodes that have crashed since. */
+  long countLagAlarms() {
+    return registries.stream()
+        .mapToLong(metrics -> (long) metrics.counter("listguard.store.lag.violations").count())
+        .sum();
   }
 
   private int findReceiver(int peerId, PeerRequest request) {
@@ -119,7 +150,7 @@ final class Deployment {
             : request.getPartition().getBodyCase());
   }
 
-  private ObjectStore connectStore(SimulatedProcess process) {
+  ObjectStore connectStore(SimulatedProcess process) {
     ObjectStore store = bucket.connect(process);
     return Reflection.newProxy(
         ObjectStore.class,

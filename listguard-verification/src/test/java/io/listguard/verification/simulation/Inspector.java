@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;
@@ -12,7 +13,12 @@ import io.listguard.verification.history.History;
 import io.listguard.verification.history.ListedEntry;
 import io.listguard.verification.history.Result;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A blocking client for the phases without random faults, in which each call must be answered. */
 record Inspector(SimulatedScheduler world, ListGuardClient client, History history) {
@@ -42,6 +48,22 @@ record Inspector(SimulatedScheduler world, ListGuardClient client, History histo
     return result;
   }
 
+  boolean hasConverged(String path) {
+    return sendOverlay(OverlayRequest.newBuilder().setGetBacklog(path)).getConverged();
+  }
+
+  List<String> listHiddenKeys() {
+    var request = OverlayRequest.newBuilder().setGetHiddenObjects("/").build();
+    return world
+        .await(client.sendOverlayAsync(request, CALL_TIMEOUT))
+        .getHiddenObjects()
+        .getObjectsList()
+        .stream()
+        .filter(object -> !object.getImported())
+        .map(HiddenObject::getKey)
+        .toList();
+  }
+
   void startImport() {
     sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
   }
@@ -52,11 +74,33 @@ record Inspector(SimulatedScheduler world, ListGuardClient client, History histo
   }
 
   void awaitConvergence() {
+    awaitBacklog(Backlog::getConverged);
+  }
+
+  /**
+   * Waits until the bucket has converged, or has problems and a backlog that has not changed for
+   * {@code quietTime}. Work that a problem blocks stays pending.
+   */
+  Backlog awaitIdleness(Duration quietTime) {
+    Map<Backlog, Long> sinceNanosByBacklog = new HashMap<>();
+    return awaitBacklog(
+        backlog -> {
+          Backlog counts = backlog.toBuilder().clearProblems().build();
+          sinceNanosByBacklog.keySet().retainAll(Set.of(counts));
+          long sinceNanos = sinceNanosByBacklog.computeIfAbsent(counts, unused -> world.nanoTime());
+          return backlog.getConverged()
+              || (backlog.getProblemCount() > 0
+                  && world.nanoTime() - sinceNanos > quietTime.toNanos());
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private Backlog awaitBacklog(Predicate<Backlog> condition) {
     long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     while (true) {
       Backlog backlog = sendOverlay(OverlayRequest.newBuilder().setGetBacklog("/"));
-      if (backlog.getConverged()) {
-        return;
+      if (condition.test(backlog)) {
+        return backlog;
       }
       Preconditions.checkState(
           world.nanoTime() < deadlineNanos,

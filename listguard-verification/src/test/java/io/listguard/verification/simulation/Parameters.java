@@ -1,9 +1,13 @@
 package io.listguard.verification.simulation;
 
 import io.listguard.common.Settings;
+import io.listguard.common.Units;
+import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.NodeSettings;
+import io.listguard.simulator.ConditionMode;
 import io.listguard.simulator.LagMode;
+import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +35,13 @@ record Parameters(
     double stallRate,
     double storeDelayRate,
     boolean storeErrors,
-    int maxPageSize) {
+    int maxPageSize,
+    ConditionMode conditions,
+    double slowBodyRate,
+    boolean shadowing) {
+  /** Outlasts a claim, its tombstone and the copy of the next file at the same key. */
+  static final Duration MAX_SLOW_BODY_DELAY = Duration.ofSeconds(150);
+
   enum Profile {
     /** The store keeps its bounds, and directories start merged. */
     MERGED,
@@ -40,14 +50,23 @@ record Parameters(
     /**
      * After an import, the store lags for up to five times its bound. G3 and G8 are not checked.
      */
-    LAG_PAST_BOUND
+    LAG_PAST_BOUND,
+    /** Direct writers and gateways run beside the clients. */
+    DIRECT_WRITERS
   }
 
-  static Parameters drawParameters(RandomGenerator random, Optional<Race> race) {
+  static Parameters drawParameters(RandomGenerator random, long seed) {
+    Optional<Race> race = Race.selectRace(seed);
     Profile profile =
-        race.isPresent() || random.nextInt(4) > 0
-            ? Profile.MERGED
-            : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
+        switch (SeedKind.selectKind(seed)) {
+          case RACE -> Profile.MERGED;
+          case DIRECT_WRITERS -> Profile.DIRECT_WRITERS;
+          case RANDOM ->
+              random.nextInt(4) > 0
+                  ? Profile.MERGED
+                  : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
+        };
+    boolean direct = profile == Profile.DIRECT_WRITERS;
     return new Parameters(
         race,
         profile,
@@ -60,10 +79,12 @@ record Parameters(
             : drawOne(random, 1, 2, 100),
         /* copyDelayPercent= */ drawOne(random, 0, 100),
         /* clientCount= */ random.nextInt(2, 6),
-        /* roundCount= */ race.isPresent() ? drawOne(random, 0, 0, 1, 4) : random.nextInt(6, 20),
+        /* roundCount= */ race.isPresent()
+            ? drawOne(random, 0, 0, 1, 4)
+            : direct ? random.nextInt(1, 10) : random.nextInt(6, 20),
         /* maxCallsPerRound= */ drawOne(random, 3, 30, 120),
         /* mutationPercent= */ drawOne(random, 15, 40, 70),
-        /* importPercent= */ profile == Profile.MERGED ? drawOne(random, 0, 0, 4) : 0,
+        /* importPercent= */ profile == Profile.MERGED || direct ? drawOne(random, 0, 0, 4) : 0,
         /* interferencePercent= */ drawOne(random, 0, 3, 15),
         /* maxRoundGap= */ Duration.ofSeconds(drawOne(random, 2, 10, 30)),
         /* faultPercent= */ drawOne(random, 0, 30, 60),
@@ -74,7 +95,34 @@ record Parameters(
         /* storeErrors= */ random.nextBoolean(),
         /* maxPageSize= */ race.isPresent() || random.nextInt(4) > 0
             ? ObjectStore.MAX_KEYS_PER_REQUEST
-            : drawOne(random, 1, 2));
+            : drawOne(random, 1, 2),
+        drawOne(
+            random,
+            ConditionMode.HONOR,
+            ConditionMode.HONOR,
+            ConditionMode.IGNORE,
+            ConditionMode.REFUSE),
+        /* slowBodyRate= */ random.nextInt(6) == 0 ? drawOne(random, 0.05, 0.3) : 0,
+        /* shadowing= */ direct && random.nextInt(8) == 0);
+  }
+
+  Map<String, String> toStoreSettings() {
+    return Map.of(
+        SimulatorSettings.LAG_MODE.key(),
+        ValueType.formatConstant(lagMode),
+        SimulatorSettings.CONDITIONS.key(),
+        ValueType.formatConstant(conditions),
+        SimulatorSettings.SLOW_BODY_DELAY.key(),
+        Units.formatDuration(MAX_SLOW_BODY_DELAY));
+  }
+
+  /** Returns whether a fault can make the reconciler repeat a request. */
+  boolean mayFailRequests() {
+    return storeErrors || storeDelayRate > 0 || stallRate > 0 || faultPercent > 0;
+  }
+
+  boolean hasConditionalRequests() {
+    return conditions == ConditionMode.HONOR;
   }
 
   Settings toNodeSettings() {

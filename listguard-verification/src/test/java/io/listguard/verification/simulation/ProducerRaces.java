@@ -3,7 +3,9 @@ package io.listguard.verification.simulation;
 import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
+import com.google.common.base.Preconditions;
 import io.listguard.server.transaction.Table;
+import io.listguard.simulator.DirectAccess;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.simulation.MessageGates.Gate;
@@ -13,6 +15,9 @@ import java.time.Duration;
 /** The races with another producer, which changes the bucket directly. */
 final class ProducerRaces {
   private static final int LISTING_COUNT = 40;
+
+  /** A tombstone is retained for 240 lag bounds. */
+  private static final int LATEST_REAPPEARANCE_LAG_BOUNDS = 220;
 
   private final RaceDriver driver;
   private final String path;
@@ -95,6 +100,39 @@ final class ProducerRaces {
     }
     driver.watchNamespace(3);
     driver.addStoreFiles(path);
+  }
+
+  /**
+   * Long after a delete or rename was verified, the store shows the old object again, and the
+   * bucket is imported. Throws unless a node raises the lag alarm.
+   */
+  void showDeletedObjectAgain() {
+    boolean nested = driver.takeVariantBit();
+    boolean imported = driver.takeVariantBit();
+    String objectKey = nested ? key + "/a" : key;
+    driver.addStoreFiles("/" + objectKey);
+    var store = new DirectAccess(driver.deployment.bucket.getControl(), driver.world);
+    Runnable reappearance = store.captureObject(objectKey);
+    if (imported) {
+      driver.importRoot();
+    }
+    String removedPath = driver.takeVariantBit() ? "/" + objectKey : path;
+    driver.runCalls(
+        driver.takeVariantBit()
+            ? new Call.Rename(removedPath, driver.paths.get(1), false)
+            : new Call.Delete(removedPath, true));
+    driver.inspector.awaitConvergence();
+    boolean late = driver.world.getRandom().nextInt(16) == 0;
+    driver.world.runFor(driver.lag.multipliedBy(late ? LATEST_REAPPEARANCE_LAG_BOUNDS : 1));
+    reappearance.run();
+    driver.watchNamespace(2);
+    driver.runCalls(new Call.Read("/" + objectKey));
+    driver.importRoot();
+    driver.watchNamespace(1);
+    Preconditions.checkState(
+        driver.deployment.countLagAlarms() > 0, "No lag alarm for the deleted '%s'", objectKey);
+    store.deleteObject(objectKey);
+    driver.world.runFor(driver.lag);
   }
 
   /** A client of a second cluster on the same bucket tries to delete a file of the first. */

@@ -43,18 +43,19 @@ enum Race {
   NEW_SEQUENCER,
   DEPOSED_SEQUENCER,
   LATE_UPLOAD,
-  LATE_REGISTRATION;
+  LATE_REGISTRATION,
+  REAPPEARING_OBJECT;
 
-  /** Odd seeds take the races in turn. */
+  /** The seeds of the kind {@link SeedKind#RACE} take the races in turn. */
   static Optional<Race> selectRace(long seed) {
-    return seed % 2 == 0
-        ? Optional.empty()
-        : Optional.of(values()[Math.floorMod(seed / 2, values().length)]);
+    return SeedKind.selectKind(seed) == SeedKind.RACE
+        ? Optional.of(values()[Math.floorMod(SeedKind.getIndexInKind(seed), values().length)])
+        : Optional.empty();
   }
 
   /** The seeds of one race take its variants in turn. */
   static long selectVariant(long seed) {
-    return seed / 2 / values().length;
+    return SeedKind.getIndexInKind(seed) / values().length;
   }
 
   /** The races of deferred prepares need many names in one partition. */
@@ -105,6 +106,7 @@ enum Race {
       case DEPOSED_SEQUENCER -> index.askDeposedSequencer();
       case LATE_UPLOAD -> index.delayUpload();
       case LATE_REGISTRATION -> index.delayRegistration();
+      case REAPPEARING_OBJECT -> producer.showDeletedObjectAgain();
     }
   }
 }

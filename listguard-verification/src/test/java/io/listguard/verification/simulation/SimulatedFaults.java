@@ -4,11 +4,13 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.SimulatedProcess;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.AvailabilityChecker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -34,14 +36,14 @@ final class SimulatedFaults {
   private final SimulatedCluster<?> cluster;
   private final TestBucket bucket;
   private final MessageGates gates;
-  private final SimulatedWorkload workload;
+  private final Workload workload;
   private final Parameters parameters;
   private final RandomGenerator random;
   private final List<AvailabilityChecker.Outage> outages = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private long lastEndNanos;
 
-  SimulatedFaults(Deployment deployment, SimulatedWorkload workload, Parameters parameters) {
+  SimulatedFaults(Deployment deployment, Workload workload, Parameters parameters) {
     world = deployment.world;
     cluster = deployment.cluster;
     bucket = deployment.bucket;
@@ -64,6 +66,7 @@ final class SimulatedFaults {
     cluster.setMessageFaultRates(parameters.messageLossRate(), parameters.messageDelayRate());
     bucket.setFaulty(parameters.storeErrors());
     bucket.setDelayRate(parameters.storeDelayRate());
+    setSlowBodyRate(parameters.slowBodyRate());
     forEachNode(node -> node.setStallRate(parameters.stallRate()));
     forEachNode(
         node ->
@@ -133,15 +136,26 @@ final class SimulatedFaults {
     world.schedule(duration, gate::releaseMessages);
   }
 
-  /** Injects no more faults, and runs until every pause and stall has ended. */
+  /** Injects no more faults, and runs until every pause, stall and slow body has ended. */
   void endFaults() {
     cluster.setMessageFaultRate(0);
     bucket.setFaulty(false);
     bucket.setDelayRate(0);
+    setSlowBodyRate(0);
+    if (parameters.slowBodyRate() > 0 && parameters.roundCount() > 0) {
+      lastEndNanos =
+          Math.max(lastEndNanos, world.nanoTime() + Parameters.MAX_SLOW_BODY_DELAY.toNanos());
+    }
     forEachNode(node -> node.setStallRate(0));
     world.runFor(
         Duration.ofNanos(
             Math.max(lastEndNanos - world.nanoTime(), SimulatedProcess.MAX_STALL.toNanos())));
+  }
+
+  private void setSlowBodyRate(double rate) {
+    bucket
+        .getControl()
+        .configure(Map.of(SimulatorSettings.SLOW_BODY_RATE.key(), String.valueOf(rate)));
   }
 
   private void forEachNode(Consumer<SimulatedProcess> action) {

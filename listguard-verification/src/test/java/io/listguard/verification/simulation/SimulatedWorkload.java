@@ -35,7 +35,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Concurrent clients that use every operation on a few names, and record one history. */
-final class SimulatedWorkload {
+final class SimulatedWorkload implements Workload {
   /** A blocked mutation repeats its LIST, so interference would otherwise grow exponentially. */
   private static final int MAX_PENDING_TASKS = 32;
 
@@ -115,11 +115,13 @@ final class SimulatedWorkload {
                         "The stream " + committed + " outlived " + operation)));
   }
 
-  void restartRandomClient() {
+  @Override
+  public void restartRandomClient() {
     workers.set(random.nextInt(workers.size()), new Worker()).process.kill();
   }
 
-  void pauseRandomClient(Duration duration) {
+  @Override
+  public void pauseRandomClient(Duration duration) {
     workers.get(random.nextInt(workers.size())).process.pause(duration);
   }
 

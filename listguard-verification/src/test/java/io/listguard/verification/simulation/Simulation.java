@@ -4,14 +4,11 @@ import com.google.common.base.Preconditions;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.SimulatedScheduler;
-import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.testing.TestBucket;
 import io.listguard.server.transaction.Table;
 import io.listguard.simulator.LoggedRequest;
-import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.BucketChecker;
 import io.listguard.verification.history.History;
@@ -58,30 +55,12 @@ final class Simulation {
   private final RandomCalls calls = new RandomCalls("/");
   private final Map<String, Long> counts = new TreeMap<>();
 
-  private Simulation(long seed) {
-    world = new SimulatedScheduler(seed);
-    parameters = Parameters.drawParameters(world.getRandom(), Race.selectRace(seed));
+  private Simulation(SimulatedScheduler world, Parameters parameters) {
+    this.world = world;
+    this.parameters = parameters;
     history = new History(world::nanoTime);
-
-    var bucket =
-        new TestBucket(world, parameters.lag(), parameters.longestRequest(), this::recordRequest);
-    bucket
-        .getControl()
-        .configure(
-            Map.of(
-                SimulatorSettings.LAG_MODE.key(), ValueType.formatConstant(parameters.lagMode())));
-    producer = new DirectProducer(bucket, calls, world.getRandom());
-
-    deployment =
-        new Deployment(
-            world,
-            bucket,
-            parameters.lag(),
-            parameters.longestRequest(),
-            parameters.toNodeSettings());
-    bucket.setMaxPageSize(parameters.maxPageSize());
-    // The reconciler starts one lag bound after the cluster.
-    world.runFor(parameters.lag().plusSeconds(3));
+    deployment = Deployment.startCluster(world, parameters, this::recordRequest);
+    producer = new DirectProducer(deployment.bucket, calls, world.getRandom());
     if (parameters.race().isEmpty()) {
       producer.writeInitialObjects(history);
     }
@@ -98,9 +77,14 @@ final class Simulation {
   }
 
   static Report runSeed(long seed) {
-    var simulation = new Simulation(seed);
+    var world = new SimulatedScheduler(seed);
+    Parameters parameters = Parameters.drawParameters(world.getRandom(), seed);
+    if (parameters.profile() == Parameters.Profile.DIRECT_WRITERS) {
+      return new DirectWriterSimulation(world, parameters).run(seed);
+    }
+    var simulation = new Simulation(world, parameters);
     try {
-      simulation.limitTaskCount();
+      limitTaskCount(world);
       simulation
           .parameters
           .race()
@@ -115,12 +99,12 @@ final class Simulation {
   }
 
   /** Ends a livelock, in which simulated time hardly advances. */
-  private void limitTaskCount() {
+  static void limitTaskCount(SimulatedScheduler world) {
     Preconditions.checkState(
         world.getScheduledTaskCount() < MAX_TASK_COUNT,
         "The run has scheduled over %s tasks",
         MAX_TASK_COUNT);
-    world.schedule(Duration.ofMillis(500), this::limitTaskCount);
+    world.schedule(Duration.ofMillis(500), () -> limitTaskCount(world));
   }
 
   private void recordRequest(LoggedRequest request) {

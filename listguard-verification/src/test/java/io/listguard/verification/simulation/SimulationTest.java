@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 300;
+  private static final int SEED_COUNT = 450;
 
   @Test
   void fixedSeedsKeepEveryGuarantee() {
@@ -33,12 +33,18 @@ class SimulationTest {
     assertThat(totals.get("calls.Listed")).isGreaterThan(10L * SEED_COUNT);
     assertThat(totals.get("calls.Unknown")).isPositive();
     assertThat(totals.get("faults")).isGreaterThan(SEED_COUNT);
-    assertThat(totals.get("prunes")).isGreaterThan(SEED_COUNT / 4);
+    assertThat(totals.get("prunes")).isGreaterThan(SEED_COUNT / 6);
+    assertThat(totals.get("direct.writes")).isGreaterThan(3L * SEED_COUNT);
+    assertThat(totals.get("direct.client_calls.applied")).isGreaterThan(SEED_COUNT / 2);
+    assertThat(totals.get("direct.gateway_calls.applied")).isGreaterThan(SEED_COUNT / 2);
+    assertThat(totals.get("direct.removals")).isGreaterThan(SEED_COUNT / 2);
+    // A reported problem excuses some checks of the final state.
+    assertThat(totals.get("direct.converged")).isGreaterThan(SEED_COUNT / 6);
     // A race that waits for a message which is no longer sent tests nothing.
     for (Race race : Race.values()) {
       assertThat(totals.getOrDefault("races.missed." + race, 0L))
           .as(race.name())
-          .isLessThan(SEED_COUNT / 4 / Race.values().length);
+          .isLessThan(SEED_COUNT / 6 / Race.values().length);
     }
   }
 

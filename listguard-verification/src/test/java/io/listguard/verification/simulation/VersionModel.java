@@ -1,0 +1,345 @@
+package io.listguard.verification.simulation;
+
+import static io.listguard.verification.simulation.KeyPaths.isAtOrUnder;
+import static io.listguard.verification.simulation.KeyPaths.isUnder;
+import static io.listguard.verification.simulation.KeyPaths.listAncestors;
+import static io.listguard.verification.simulation.KeyPaths.stripSlash;
+import static io.listguard.verification.simulation.RecordedCall.NEVER;
+
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.verification.history.Content;
+import io.listguard.verification.simulation.RecordedCall.Kind;
+import io.listguard.verification.simulation.RecordedCall.Outcome;
+import io.listguard.verification.simulation.RecordedCall.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The specification for direct writers: derives from the calls and the times of the direct writes
+ * what may have become of each version. It reads nothing from the index.
+ *
+ * <p>Calls whose paths share a top-level name must not overlap, so their order is known.
+ */
+final class VersionModel {
+  /**
+   * How long after a call a direct write counts as concurrent with it: the resolution of the
+   * store's dates, the clock margin and a node's uncertainty about the store's clock.
+   */
+  static final Duration CONCURRENCY_WINDOW = Duration.ofMillis(3500);
+
+  private static final long WINDOW_NANOS = CONCURRENCY_WINDOW.toNanos();
+
+  /** An interval in which {@code directory} was certainly authoritative and never imported. */
+  private record ClosedDirectory(String directory, long startNanos, long endNanos) {}
+
+  private final BucketHistory history;
+  private final long lagNanos;
+  private final boolean shadowing;
+  private final Map<Integer, VersionState> statesById = new TreeMap<>();
+
+  /** Also has a state for each directory that a write or a call may have created. */
+  private final List<VersionState> states = new ArrayList<>();
+
+  /** The paths at and under which the index may decide alone. */
+  private final Set<String> indexedPaths = new TreeSet<>();
+
+  private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
+  private boolean importRequested;
+
+  /** With {@code shadowing}, a name can be both an object and a prefix, which hides either. */
+  VersionModel(BucketHistory history, List<RecordedCall> calls, Duration lag, boolean shadowing) {
+    this.history = history;
+    this.shadowing = shadowing;
+    lagNanos = lag.toNanos();
+    history.getVersions().stream().filter(ObjectVersion::direct).forEach(this::addDirectVersion);
+    calls.forEach(this::applyCall);
+  }
+
+  List<VersionState> getStates() {
+    return states;
+  }
+
+  VersionState getState(ObjectVersion version) {
+    return statesById.get(version.id());
+  }
+
+  /** Returns whether an entry or an authoritative directory may hide an object at {@code key}. */
+  boolean mayBeIndexed(String key) {
+    return shadowing || indexedPaths.stream().anyMatch(path -> isAtOrUnder(key, path));
+  }
+
+  /** Returns whether no direct write may show at {@code key} in the interval. */
+  boolean isClosedToDirectWrites(String key, long startNanos, long endNanos) {
+    return closedDirectories.stream()
+        .anyMatch(
+            closed ->
+                isUnder(stripSlash(key), closed.directory())
+                    && closed.startNanos() < startNanos
+                    && endNanos < closed.endNanos());
+  }
+
+  private void addDirectVersion(ObjectVersion version) {
+    VersionState state = addState(version);
+    for (String ancestor : listAncestors(version.key())) {
+      state.ancestors.add(addDirectory(ancestor, /* direct= */ true, version.writeNanos()));
+    }
+    if (shadowing) {
+      state.markUnindexed();
+    }
+  }
+
+  private VersionState addDirectory(String path, boolean direct, long nanos) {
+    var state =
+        new VersionState(
+            new ObjectVersion(
+                -1,
+                path + "/",
+                new Content(0, 0),
+                ObjectMetadata.EMPTY,
+                direct,
+                nanos,
+                nanos,
+                false));
+    states.add(state);
+    return state;
+  }
+
+  private VersionState addState(ObjectVersion version) {
+    var state = new VersionState(version);
+    states.add(state);
+    statesById.put(version.id(), state);
+    return state;
+  }
+
+  private void applyCall(RecordedCall call) {
+    Request request = call.request();
+    String path = stripSlash(request.key());
+    String destination = stripSlash(request.destination());
+    if (request.gateway() && request.kind() != Kind.DELETE) {
+      createParents(call, request.kind() == Kind.RENAME ? destination : path);
+    }
+    if (request.kind() != Kind.PUT && request.kind() != Kind.CREATE_DIRECTORY) {
+      reopenDirectories(call);
+    }
+    if (call.outcome() != Outcome.NOT_APPLIED) {
+      switch (request.kind()) {
+        case PUT -> occupyPath(call, path);
+        case CREATE_DIRECTORY -> createDirectory(call, path);
+        case RENAME -> applyRename(call, path, destination);
+        case DELETE -> applyDelete(call, path);
+        case IMPORT -> applyImport(call, path);
+      }
+    }
+    if (request.version() != null) {
+      addClientVersion(call, request.version());
+    }
+    if (request.gateway() && (request.kind() == Kind.DELETE || request.kind() == Kind.RENAME)) {
+      listAncestors(path).stream()
+          .filter(parent -> !isCertainlyOccupied(parent, call))
+          .forEach(parent -> hideUnsettledVersions(call, parent));
+    }
+  }
+
+  private void addClientVersion(RecordedCall call, ObjectVersion version) {
+    VersionState state = addState(version);
+    if (call.outcome() != Outcome.APPLIED) {
+      state.markRemovable(call.startNanos());
+    }
+    if (call.outcome() == Outcome.NOT_APPLIED) {
+      state.removeKey(version.key(), Long.MIN_VALUE);
+    }
+  }
+
+  private void createParents(RecordedCall call, String path) {
+    for (String parent : listAncestors(path)) {
+      if (!isCertainlyOccupied(parent, call)) {
+        indexedPaths.add(parent);
+        hideUnsettledVersions(call, parent);
+      }
+      addDirectory(parent, /* direct= */ false, call.startNanos());
+    }
+  }
+
+  private void createDirectory(RecordedCall call, String path) {
+    indexedPaths.add(path);
+    hideUnsettledVersions(call, path);
+    addDirectory(path, /* direct= */ false, call.startNanos());
+    // The gateway also acknowledges a directory that exists.
+    if (call.outcome() == Outcome.APPLIED && !call.request().gateway() && !importRequested) {
+      closedDirectories.add(new ClosedDirectory(path, call.endNanos(), NEVER));
+    }
+  }
+
+  private void reopenDirectories(RecordedCall call) {
+    Request request = call.request();
+    importRequested |= request.kind() == Kind.IMPORT;
+    closedDirectories.replaceAll(
+        closed -> {
+          String tree = KeyPaths.getTopLevelName(closed.directory());
+          boolean affected =
+              request.kind() == Kind.IMPORT
+                  || isAtOrUnder(request.key(), tree)
+                  || isAtOrUnder(request.destination(), tree);
+          return affected && closed.endNanos() == NEVER
+              ? new ClosedDirectory(closed.directory(), closed.startNanos(), call.startNanos())
+              : closed;
+        });
+  }
+
+  /** A put or a rename creates an entry at {@code path}. */
+  private void occupyPath(RecordedCall call, String path) {
+    indexedPaths.add(path);
+    hideUnsettledVersions(call, path);
+    if (call.request().forced()) {
+      findCoveredStates(call).stream()
+          .filter(state -> state.getPossibleKeys().contains(path))
+          .forEach(state -> removeFile(call, state, path));
+    }
+  }
+
+  private void applyRename(RecordedCall call, String source, String destination) {
+    occupyPath(call, destination);
+    vacatePath(call, source);
+    for (VersionState state : findCoveredStates(call)) {
+      for (String key : state.getPossibleKeys()) {
+        if (isAtOrUnder(key, source)) {
+          state.movableNanos = Math.min(state.movableNanos, call.startNanos());
+          state.addKey(destination + key.substring(source.length()), call.startNanos());
+          // The tombstone of a file hides a version that is concurrent with its rename.
+          state.mayBeKept |= key.equals(source) && isConcurrent(state, call);
+          leaveKey(call, state, key);
+        }
+      }
+    }
+  }
+
+  private void applyDelete(RecordedCall call, String path) {
+    Request request = call.request();
+    boolean namesMarker = request.key().endsWith("/");
+    boolean parentMerged = listAncestors(path).stream().noneMatch(this::mayBeIndexed);
+    // The gateway also acknowledges a delete that has found nothing to remove.
+    if (request.gateway() && (namesMarker || shadowing)) {
+      hideUnsettledVersions(call, path);
+    } else {
+      vacatePath(call, path);
+    }
+    if (!request.forced()) {
+      findCoveredStates(call).stream()
+          .filter(state -> !isSettled(state, call))
+          .filter(state -> state.getPossibleKeys().stream().anyMatch(key -> isUnder(key, path)))
+          .forEach(VersionState::markUnindexed);
+    }
+    for (VersionState state : findCoveredStates(call)) {
+      for (String key : state.getPossibleKeys()) {
+        if (key.equals(path) && !namesMarker) {
+          removeFile(call, state, key);
+          if (request.gateway()
+              && call.outcome() == Outcome.APPLIED
+              && key.equals(state.version.key())
+              && !isConcurrent(state, call)
+              && parentMerged
+              && !shadowing
+              && !indexedPaths.contains("")) {
+            state.hideOwnKey(call.endNanos());
+          }
+        } else if (request.forced() && isUnder(key, path)) {
+          state.markRemovable(call.startNanos());
+          leaveKey(call, state, key);
+        } else if (key.equals(request.key())) {
+          state.markRemovable(call.startNanos());
+        }
+      }
+    }
+  }
+
+  /** The scan sees every key that had an object before the request. */
+  private void applyImport(RecordedCall call, String path) {
+    indexedPaths.add(path);
+    for (VersionState state : states) {
+      ObjectVersion version = state.version;
+      if (version.direct()
+          && isUnder(version.key(), path)
+          && version.occupiedSinceNanos() >= call.startNanos()) {
+        state.markUnindexed();
+      }
+    }
+  }
+
+  /** A rename or delete leaves a tombstone at {@code path}, which hides later writes for a time. */
+  private void vacatePath(RecordedCall call, String path) {
+    if (call.outcome() == Outcome.APPLIED && !path.isEmpty()) {
+      indexedPaths.removeIf(indexed -> isAtOrUnder(indexed, path));
+    }
+    for (VersionState state : states) {
+      if (isConcurrentOrLater(state, call) && isAtOrUnder(state.version.key(), path)) {
+        state.markUnindexed();
+      }
+    }
+  }
+
+  /** A version that follows the call is not the one that it removed, unless a rename covered it. */
+  private static void removeFile(RecordedCall call, VersionState state, String key) {
+    ObjectVersion version = state.version;
+    if (version.writeNanos() <= call.endNanos()
+        || version.repeatsBytes()
+        || state.movableNanos < NEVER) {
+      state.markRemovable(call.startNanos());
+    }
+    state.mayBeKept |= version.direct() && version.writeNanos() >= call.startNanos() - WINDOW_NANOS;
+    leaveKey(call, state, key);
+  }
+
+  private static void leaveKey(RecordedCall call, VersionState state, String key) {
+    if (call.outcome() == Outcome.APPLIED) {
+      state.removeKey(key, call.endNanos());
+    }
+    if (isConcurrent(state, call)) {
+      state.markUnindexed();
+    }
+  }
+
+  /** The call found {@code path} absent or empty, which overlooks what the store does not show. */
+  private void hideUnsettledVersions(RecordedCall call, String path) {
+    for (VersionState state : states) {
+      if (!isSettled(state, call)
+          && state.getPossibleKeys().stream().anyMatch(key -> isAtOrUnder(key, path))) {
+        state.markUnindexed();
+      }
+    }
+  }
+
+  private boolean isCertainlyOccupied(String directory, RecordedCall call) {
+    return statesById.values().stream()
+        .anyMatch(
+            state ->
+                isSettled(state, call)
+                    && !state.version.isMarker()
+                    && history.getReplacementNanos(state.version) > call.endNanos()
+                    && state.findCertainKey().filter(key -> isUnder(key, directory)).isPresent());
+  }
+
+  /** Returns the states of the versions that are early enough for {@code call} to affect them. */
+  private List<VersionState> findCoveredStates(RecordedCall call) {
+    return states.stream()
+        .filter(state -> state.version.writeNanos() <= call.endNanos() + WINDOW_NANOS)
+        .toList();
+  }
+
+  private boolean isSettled(VersionState state, RecordedCall call) {
+    return !state.version.direct() || state.version.writeNanos() + lagNanos < call.startNanos();
+  }
+
+  private static boolean isConcurrentOrLater(VersionState state, RecordedCall call) {
+    return state.version.direct() && state.version.writeNanos() >= call.startNanos();
+  }
+
+  private static boolean isConcurrent(VersionState state, RecordedCall call) {
+    return isConcurrentOrLater(state, call)
+        && state.version.writeNanos() <= call.endNanos() + WINDOW_NANOS;
+  }
+}
