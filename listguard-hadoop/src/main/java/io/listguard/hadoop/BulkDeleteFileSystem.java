@@ -8,6 +8,8 @@ import com.google.common.collect.Multimaps;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
+import io.listguard.common.Futures;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,9 +75,16 @@ public final class BulkDeleteFileSystem extends ListGuardFileSystem {
     }
 
     private CompletableFuture<Void> startDelete(Path path) {
-      return fileSystem
-          .getClient()
-          .deleteAsync(fileSystem.toClientPath(path), DeleteMode.FILE_OR_EMPTY_DIRECTORY);
+      ListGuardClient client = fileSystem.getClient();
+      String clientPath = fileSystem.toClientPath(path);
+      // The result acknowledges a missing path, so an object that is not listed yet must go too.
+      return Futures.recover(
+          client.deleteAsync(clientPath, DeleteMode.FILE_OR_EMPTY_DIRECTORY),
+          ListGuardException.class,
+          failure ->
+              failure.getCode() == ErrorCode.NOT_FOUND
+                  ? client.deleteObjectAsync(clientPath).thenRun(() -> {})
+                  : CompletableFuture.failedFuture(failure));
     }
 
     @Override

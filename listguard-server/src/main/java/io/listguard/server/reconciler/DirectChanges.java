@@ -58,12 +58,7 @@ record DirectChanges(ReconcilerContext context) {
               files.forEach(
                   (key, named) -> {
                     if (!matchesEntry(observation.objects().get(key), named.getSlot())) {
-                      SlotTask task =
-                          context
-                              .recorder()
-                              .createSlotTask(context.config().getSettleTime())
-                              .setSuspectVersion(named.getSlot().getVersion())
-                              .build();
+                      SlotTask task = createSuspectTask(named.getSlot());
                       changes.add(
                           context.schema().getPartition(key),
                           transaction ->
@@ -73,6 +68,14 @@ record DirectChanges(ReconcilerContext context) {
                   });
               return changes.commit();
             });
+  }
+
+  SlotTask createSuspectTask(Slot slot) {
+    return context
+        .recorder()
+        .createSlotTask(context.config().getSettleTime())
+        .setSuspectVersion(slot.getVersion())
+        .build();
   }
 
   static boolean matchesEntry(@Nullable ObjectSummary object, Slot slot) {

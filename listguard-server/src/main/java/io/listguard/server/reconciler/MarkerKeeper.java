@@ -107,7 +107,7 @@ final class MarkerKeeper {
                                         sources ->
                                             sources.isEmpty()
                                                 ? applyDecision(view, task, markers, needed)
-                                                : copyMarker(view, task, sources.get(0)))))
+                                                : copyMarker(view, task, markers, sources.get(0)))))
             .thenRun(
                 () -> {
                   if (task == null) {
@@ -162,7 +162,7 @@ final class MarkerKeeper {
    * moves to a staging key, as a file does, since it may itself block another.
    */
   private CompletableFuture<Void> copyMarker(
-      DirectoryView view, @Nullable PendingSlot task, StoredRow source) {
+      DirectoryView view, @Nullable PendingSlot task, List<StoredRow> markers, StoredRow source) {
     if (task == null) {
       return queueTask(view, List.of());
     }
@@ -197,13 +197,17 @@ final class MarkerKeeper {
                                         context.scheduler().getRandom()));
                           }
                           var changes = new ChangeBatch(context.index());
-                          if (available) {
+                          // An import may have adopted the foreign marker, which then stays.
+                          if (available
+                              || markers.stream()
+                                  .map(MarkerKeeper::getObjectKey)
+                                  .anyMatch(markerKey::equals)) {
                             task.reportProblem(
                                 context,
                                 changes,
-                                existing.isEmpty()
-                                    ? Problems.describeLongKey(markerKey)
-                                    : Problems.describeForeignObject(markerKey));
+                                StoreProbe.isWithinKeyLimit(markerKey)
+                                    ? Problems.describeForeignObject(markerKey)
+                                    : Problems.describeLongKey(markerKey));
                           }
                           return changes.commit();
                         }));

@@ -59,6 +59,9 @@ record SlotTaskRunner(
         displacedFiles.add(pending);
       } else if (slot.hasEntry() && slot.getVersion() == pending.task().getSuspectVersion()) {
         suspects.add(pending);
+      } else if (slot.getEntry().getFile().getRenameEpochSecond() != 0) {
+        // A file that was renamed back needs no copy, which would have found a replaced source.
+        changes.replaceRow(pending.row(), directChanges.createSuspectTask(slot));
       } else {
         changes.deleteRow(pending.row());
       }

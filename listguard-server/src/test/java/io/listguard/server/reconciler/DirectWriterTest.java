@@ -251,6 +251,30 @@ class DirectWriterTest {
   }
 
   @Test
+  void fileThatIsRenamedBackFollowsAnEarlierOverwrite() {
+    addObjects("f");
+    bucket.putObject("f", "newer");
+    fixture.renamePath("/f", "/g");
+    fixture.renamePath("/g", "/f");
+
+    fixture.assertConvergesTo(Map.of("f", "newer"));
+    assertThat(fixture.readFile("/f")).isEqualTo("newer");
+  }
+
+  @Test
+  void markerThatAnImportedMarkerBlocksIsReported() {
+    bucket.putObject("a/", "first");
+    addObjects("a/f");
+    fixture.renamePath("/a", "/c");
+    bucket.putObject("c/", "foreign");
+    assertThat(fixture.awaitIdle("/")).containsExactly(Problems.describeForeignObject("c/"));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/c"));
+
+    assertThat(fixture.awaitIdle("/")).containsExactly(Problems.describeForeignObject("c/"));
+    assertThat(bucket.getContents()).containsValues("first", "foreign");
+  }
+
+  @Test
   void renamedFileFollowsAnEarlierOverwrite() {
     addObjects("f", "d/f");
     fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
