@@ -13,7 +13,6 @@
   <description>The Hadoop file system and output committer.</description>
 
   <properties>
-    <hadoop.version>3.5.0</hadoop.version>
     <spark.api.version>3.5.10</spark.api.version>
   </properties>
 

@@ -37,7 +37,7 @@
   </dependencies>
 
   <profiles>
-    <!-- A build without tests makes no test jar. -->
+    <!-- A build without tests makes no test jar, and need not download Hadoop's client. -->
     <profile>
       <id>server-test-classes</id>
       <activation>
@@ -51,6 +51,24 @@
           <artifactId>listguard-server</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <!-- For the committer jobs of FaultsCommandIT. Hadoop's client jars shade their libraries. -->
+        <dependency>
+          <groupId>io.listguard</groupId>
+          <artifactId>listguard-hadoop</artifactId>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.apache.hadoop</groupId>
+          <artifactId>hadoop-client-api</artifactId>
+          <version>${hadoop.version}</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.apache.hadoop</groupId>
+          <artifactId>hadoop-client-runtime</artifactId>
+          <version>${hadoop.version}</version>
           <scope>test</scope>
         </dependency>
       </dependencies>

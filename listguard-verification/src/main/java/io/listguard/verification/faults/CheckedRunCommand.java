@@ -1,5 +1,6 @@
 package io.listguard.verification.faults;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.listguard.launcher.ClusterBuilder;
@@ -27,6 +28,8 @@ import picocli.CommandLine.Spec;
 /** The options and the report of the commands that run under the history checker. */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class CheckedRunCommand implements Callable<Integer> {
+  private static final int PORTS_PER_CLUSTER = 200;
+
   @Spec private CommandSpec command = CommandSpec.create();
 
   @Option(names = "--workers", description = "Concurrent subtrees, each with five writers.")
@@ -41,10 +44,15 @@ abstract class CheckedRunCommand implements Callable<Integer> {
   private @Nullable Path directory;
 
   @Option(names = "--max-lag", description = "The store's lag and the index's lag bound.")
-  Duration maxLag = Duration.ofSeconds(1);
+  private Duration maxLag = Duration.ofSeconds(1);
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a cluster setting.")
   private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--base-port",
+      description = "Use the 400 loopback ports from this one. Free ports unless given.")
+  private @Nullable Integer basePort;
 
   @Mixin private ReportPrinter reportPrinter = new ReportPrinter();
 
@@ -90,9 +98,8 @@ abstract class CheckedRunCommand implements Callable<Integer> {
     return violationCount == 0 ? 0 : 1;
   }
 
-  /** Writes the files of a new cluster. {@code --set} overrides {@code defaultSettings}. */
-  final LocalCluster createCluster(
-      Path outputDirectory, int indexNodeCount, Map<String, String> defaultSettings)
+  /** Describes a new cluster. {@code --set} overrides {@code defaultSettings}. */
+  final ClusterBuilder describeCluster(Path outputDirectory, Map<String, String> defaultSettings)
       throws IOException {
     if (LocalCluster.exists(outputDirectory)) {
       throw new FileAlreadyExistsException(
@@ -100,11 +107,18 @@ abstract class CheckedRunCommand implements Callable<Integer> {
     }
     ClusterBuilder builder =
         LocalCluster.builder(outputDirectory)
-            .setIndexNodeCount(indexNodeCount)
             .setMaxLag(maxLag)
             .set(SimulatorSettings.LOG_REQUESTS.key(), "true");
     defaultSettings.forEach(builder::set);
     settings.forEach(builder::set);
-    return builder.create();
+    return basePort == null ? builder : builder.setBasePort(basePort);
+  }
+
+  /** Describes a second cluster, with no store and none of the settings of single processes. */
+  final ClusterBuilder describeSuccessor(Path outputDirectory) {
+    ClusterBuilder builder =
+        LocalCluster.builder(outputDirectory).setStoreNodeCount(0).setMaxLag(maxLag);
+    Maps.filterKeys(settings, key -> !key.contains(":")).forEach(builder::set);
+    return basePort == null ? builder : builder.setBasePort(basePort + PORTS_PER_CLUSTER);
   }
 }

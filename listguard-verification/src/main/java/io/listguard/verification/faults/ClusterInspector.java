@@ -2,12 +2,12 @@ package io.listguard.verification.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.TextFormat;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
-import io.listguard.client.listing.Listing;
 import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -18,6 +18,7 @@ import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.Backlog;
@@ -39,6 +40,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -92,6 +95,24 @@ public final class ClusterInspector implements AutoCloseable {
       token = page.nextContinuationToken();
     } while (token != null);
     return objects;
+  }
+
+  /** Returns the ETag of each object under {@code directory}, by its key with a leading slash. */
+  SortedMap<String, String> listStoredEtags(String directory) {
+    SortedMap<String, String> etags = new TreeMap<>();
+    listObjects(NamespacePath.parse(directory).toPrefix())
+        .forEach(object -> etags.put("/" + object.key(), object.etag()));
+    return etags;
+  }
+
+  /** Returns the ETag of each entry under {@code directory}. A directory's path ends in a slash. */
+  SortedMap<String, String> listVisibleEtags(String directory) throws ListGuardException {
+    String prefix = "/" + NamespacePath.parse(directory).toPrefix();
+    SortedMap<String, String> etags = new TreeMap<>();
+    client
+        .list(directory, ListOptions.RECURSIVE.withEtags())
+        .forEach(entry -> etags.put(prefix + entry.toKey(), entry.etag()));
+    return etags;
   }
 
   public ClusterStatus getStatus() throws ListGuardException {
@@ -182,11 +203,17 @@ public final class ClusterInspector implements AutoCloseable {
   /** Waits until the index reports that {@code directory} has converged, then checks the bucket. */
   public Optional<Violation> checkConvergence(String directory, Duration timeout)
       throws ListGuardException {
+    return checkConvergence(directory, List.of(), timeout);
+  }
+
+  /** The work under {@code excludedPaths} must end too, but may leave problems and any objects. */
+  Optional<Violation> checkConvergence(
+      String directory, List<String> excludedPaths, Duration timeout) throws ListGuardException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       Backlog backlog = getBacklog(directory);
-      if (backlog.getConverged()) {
-        return checkBucket(directory);
+      if (backlog.getConverged() || hasOnlyProblemsUnder(excludedPaths, backlog)) {
+        return checkBucket(directory, excludedPaths);
       }
       if (System.nanoTime() > deadlineNanos) {
         return Optional.of(
@@ -198,15 +225,52 @@ public final class ClusterInspector implements AutoCloseable {
     }
   }
 
+  /** Waits until only problems are left under {@code directory}. */
+  void awaitPendingWork(String directory, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (Backlog backlog = getBacklog(directory);
+        hasPendingWork(backlog);
+        backlog = getBacklog(directory)) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new IOException(
+            "The backlog after " + timeout + " is " + TextFormat.shortDebugString(backlog));
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  private static boolean hasPendingWork(Backlog backlog) {
+    return backlog.getTruncated() || backlog.getPendingCount() > 0;
+  }
+
+  private boolean hasOnlyProblemsUnder(List<String> paths, Backlog backlog)
+      throws ListGuardException {
+    if (paths.isEmpty() || hasPendingWork(backlog)) {
+      return false;
+    }
+    long problemCount = 0;
+    for (String path : paths) {
+      problemCount += getBacklog(path).getProblemCount();
+    }
+    return problemCount == backlog.getProblemCount();
+  }
+
   /** ListGuard may leave the marker that another producer wrote for a non-empty directory. */
-  private Optional<Violation> checkBucket(String directory) throws ListGuardException {
+  private Optional<Violation> checkBucket(String directory, List<String> excludedPaths)
+      throws ListGuardException {
     String prefix = NamespacePath.parse(directory).toPrefix();
-    Listing entries = client.list(directory, ListOptions.RECURSIVE.withEtags());
+    Predicate<String> isExcluded =
+        key -> excludedPaths.stream().anyMatch(path -> ("/" + key).startsWith(path + "/"));
+    Iterable<ListingEntry> entries =
+        Iterables.filter(
+            client.list(directory, ListOptions.RECURSIVE.withEtags()),
+            entry -> !isExcluded.test(prefix + entry.toKey()));
     Set<String> allowedMarkers = new HashSet<>();
     entries.forEach(entry -> allowedMarkers.add(prefix + BucketChecker.getParentKey(entry)));
     allowedMarkers.retainAll(directlyWrittenKeys);
     List<ObjectSummary> objects = listObjects(prefix);
-    objects.removeIf(object -> allowedMarkers.contains(object.key()));
+    objects.removeIf(
+        object -> allowedMarkers.contains(object.key()) || isExcluded.test(object.key()));
     return BucketChecker.checkObjects(prefix, entries, objects);
   }
 

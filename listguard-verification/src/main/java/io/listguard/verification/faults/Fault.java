@@ -33,7 +33,8 @@ enum Fault {
   CLOCK_JUMP(Layer.ENVIRONMENT, HostFaults::jumpClock),
   STORE_OUTAGE(Layer.ENVIRONMENT, StoreFaults::failAllRequests),
   STORE_ERRORS(Layer.ENVIRONMENT, StoreFaults::failSomeRequests),
-  CLIENT_KILL(Layer.ENVIRONMENT, UnfinishedWriter::killDuringWrite);
+  CLIENT_KILL(Layer.ENVIRONMENT, UnfinishedWriter::killDuringWrite),
+  GATEWAY_KILL(Layer.ENVIRONMENT, ProcessFaults::killGateways);
 
   /** Faults of different layers may overlap. */
   enum Layer {
@@ -42,7 +43,7 @@ enum Fault {
     ENVIRONMENT
   }
 
-  /** Injects a fault, holds it and removes it, except that killed index nodes may stay down. */
+  /** Injects a fault, holds it and removes it, except that killed processes may stay down. */
   @Immutable
   interface Injector {
     void injectFault(FaultContext context) throws IOException;

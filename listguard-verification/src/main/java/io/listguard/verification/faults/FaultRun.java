@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Runs the workload while faults are injected, then checks the histories and the final state. */
@@ -43,14 +44,19 @@ final class FaultRun implements AutoCloseable {
     void runRound(RunDirectory directory) throws IOException;
   }
 
+  private final List<Consumer<Workload>> workerStarters = new ArrayList<>();
+  private final List<String> requiredCountNames = new ArrayList<>();
+  private final List<String> excludedPaths = new ArrayList<>();
   private final List<ListGuardClient> clients = new ArrayList<>();
   private final Map<String, String> environment;
   private final ClusterInspector inspector;
   private final ObjectStore clientStore;
   private final Findings findings;
   private final PruningProbe probe;
+  private final Duration lagBound;
+  private final RunDirectory directory;
 
-  FaultRun(Map<String, String> environment, Findings findings) {
+  FaultRun(Map<String, String> environment, Findings findings) throws IOException {
     this.findings = findings;
     inspector = new ClusterInspector(environment);
     probe = new PruningProbe(inspector, findings);
@@ -59,6 +65,8 @@ final class FaultRun implements AutoCloseable {
     for (int i = 0; i < FAILOVER_CLIENT_COUNT; i++) {
       clients.add(configureClient().build());
     }
+    lagBound = Duration.ofMillis(inspector.getStatus().getLagBoundMillis());
+    directory = new RunDirectory(clients, inspector, lagBound.plus(getLongestRequest()), findings);
   }
 
   /**
@@ -83,26 +91,65 @@ final class FaultRun implements AutoCloseable {
     return inspector;
   }
 
+  Map<String, String> getEnvironment() {
+    return environment;
+  }
+
+  Findings getFindings() {
+    return findings;
+  }
+
+  Duration getLagBound() {
+    return lagBound;
+  }
+
+  /** Assumes that the store's longest request is at most a second above its lag bound. */
+  Duration getLongestRequest() {
+    return lagBound.plusSeconds(1);
+  }
+
+  Duration getConvergenceTimeout() {
+    return CONVERGENCE_TIMEOUT.plus(lagBound.multipliedBy(CONVERGENCE_LAG_BOUNDS));
+  }
+
+  /** {@code starter} adds workers to the workload of {@link #runWorkload}. */
+  void addWorkers(Consumer<Workload> starter) {
+    workerStarters.add(starter);
+  }
+
+  /** Makes 1 the minimum of a count, which extends the run like the minimums of its length. */
+  void requireCount(String name) {
+    requiredCountNames.add(name);
+  }
+
+  /** Leaves the objects under {@code path} to the caller's check, because some may be hidden. */
+  void excludeFromBucketCheck(String path) {
+    excludedPaths.add(path);
+  }
+
+  Workload createWorkload() {
+    return new Workload(directory, findings, lagBound);
+  }
+
   void runWorkload(int workerCount, Length length, FaultSource faults) throws IOException {
-    Duration lagBound = Duration.ofMillis(inspector.getStatus().getLagBoundMillis());
-    // This assumes that the store's longest request is at most a second above its lag bound.
-    Duration directWriteDelay = lagBound.multipliedBy(2).plusSeconds(1);
-    var directory = new RunDirectory(clients, inspector, directWriteDelay, findings);
-    var workload = new Workload(directory, findings, lagBound);
+    Workload workload = createWorkload();
     workload.startWorkers(workerCount, probe);
+    workerStarters.forEach(starter -> starter.accept(workload));
     try {
       long deadlineNanos = System.nanoTime() + length.duration().toNanos();
       while (findings.getViolations().isEmpty()
           && System.nanoTime() < deadlineNanos + MAX_EXTENSION.toNanos()
           && (System.nanoTime() < deadlineNanos
               || findings.getCount(Findings.FAULT_COUNT) < length.minFaultCount()
+              || requiredCountNames.stream().anyMatch(name -> findings.getCount(name) == 0)
               || workload.countAnswers() < length.minOperationCount())) {
         sleepUninterruptibly(ROUND_INTERVAL);
-        runRound(faults, directory);
+        runRound(faults);
       }
       workload.stopWorkers();
+      requiredCountNames.forEach(name -> findings.requireCount(name, 1));
       findings.logEvent("waiting for the bucket to converge");
-      checkBucket(CONVERGENCE_TIMEOUT.plus(lagBound.multipliedBy(CONVERGENCE_LAG_BOUNDS)));
+      checkBucket();
       findings.logEvent("reading every remaining file");
       workload.readBackSubtrees(workerCount);
       directory.checkAbsentNames();
@@ -113,7 +160,7 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** A failure becomes a violation, so that the workers stop before their histories are checked. */
-  private void runRound(FaultSource faults, RunDirectory directory) {
+  void runRound(FaultSource faults) {
     try {
       faults.runRound(directory);
       inspector.checkReplicas().ifPresent(findings::addViolation);
@@ -123,20 +170,28 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Stops the store, and checks the observed prunes against its request logs. */
-  void checkRequestLogs(LocalCluster cluster, Duration lagBound) throws IOException {
+  void checkRequestLogs(LocalCluster cluster) throws IOException {
     var pruning = new PruningChecker(probe.getPrunes());
+    readRequestLogs(cluster, pruning::addRequest);
+    pruning.findViolations(lagBound).forEach(findings::addViolation);
+  }
+
+  /** Stops the store, which completes its logs. */
+  static void readRequestLogs(LocalCluster cluster, Consumer<LoggedRequest> consumer)
+      throws IOException {
     for (ClusterProcess store : cluster.getProcesses(ProcessRole.STORE)) {
       store.stop();
       try (Stream<String> lines =
           Files.lines(store.getDataDirectory().resolve(LoggedRequest.FILE_NAME))) {
-        lines.map(LoggedRequest::parse).forEach(pruning::addRequest);
+        lines.map(LoggedRequest::parse).forEach(consumer);
       }
     }
-    pruning.findViolations(lagBound).forEach(findings::addViolation);
   }
 
-  private void checkBucket(Duration timeout) throws IOException {
-    inspector.checkConvergence("/", timeout).ifPresent(findings::addViolation);
+  private void checkBucket() throws IOException {
+    inspector
+        .checkConvergence("/", excludedPaths, getConvergenceTimeout())
+        .ifPresent(findings::addViolation);
     List<PendingUpload> uploads = inspector.getStore().listUploads("", null).join().uploads();
     if (!uploads.isEmpty()) {
       findings.addViolation(

@@ -66,11 +66,15 @@ final class Findings {
             .flatMap(Optional::stream)
             .toList();
     if (!found.isEmpty()) {
-      appendLines(
-          "history" + subtree.path().replace('/', '-') + ".txt",
-          Lists.transform(operations, Operation::toString));
+      saveHistory(subtree.path(), operations);
       found.forEach(this::addViolation);
     }
+  }
+
+  /** Appends one line per event to the history file of {@code path}. */
+  void saveHistory(String path, List<?> events) {
+    appendLines(
+        "history" + path.replace('/', '-') + ".txt", Lists.transform(events, Object::toString));
   }
 
   private void countOperation(Operation operation) {

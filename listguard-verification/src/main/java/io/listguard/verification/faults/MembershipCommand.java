@@ -25,14 +25,16 @@ public final class MembershipCommand extends CheckedRunCommand {
   void runChecks(Path outputDirectory, Findings findings) throws IOException {
     findings.requireAnswers();
     try (LocalCluster cluster =
-        createCluster(outputDirectory, MembershipChanges.INDEX_PROCESS_COUNT, SETTINGS)) {
+        describeCluster(outputDirectory, SETTINGS)
+            .setIndexNodeCount(MembershipChanges.INDEX_PROCESS_COUNT)
+            .create()) {
       findings.logEvent("starting a cluster in " + outputDirectory);
       try (var run = new FaultRun(MembershipChanges.startFounders(cluster), findings)) {
         var changes = new MembershipChanges(cluster, run.getInspector(), findings, interval);
         // One round makes all of the changes.
         run.runWorkload(
             workerCount, new FaultRun.Length(Duration.ZERO, 0, 1), unused -> changes.runChanges());
-        run.checkRequestLogs(cluster, maxLag);
+        run.checkRequestLogs(cluster);
       }
     }
   }

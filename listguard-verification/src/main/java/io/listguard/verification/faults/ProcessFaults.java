@@ -2,6 +2,7 @@ package io.listguard.verification.faults;
 
 import io.listguard.common.Futures;
 import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.ProcessRole;
 import io.listguard.verification.history.Call;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Crashes, restarts and pauses of index nodes. */
+/** Crashes, restarts and pauses of index nodes and gateways. */
 final class ProcessFaults {
   private static final int RENAME_COUNT = 6;
 
@@ -63,6 +64,10 @@ final class ProcessFaults {
 
   static void killAllNodes(FaultContext context) throws IOException {
     killProcesses(context.nodes());
+  }
+
+  static void killGateways(FaultContext context) throws IOException {
+    killProcesses(context.cluster().getProcesses(ProcessRole.GATEWAY));
   }
 
   static void pauseNode(FaultContext context) throws IOException {

@@ -60,6 +60,10 @@ final class RunDirectory {
     sleepUninterruptibly(directWriteDelay);
   }
 
+  String getPath() {
+    return path;
+  }
+
   String allocatePath() {
     return path + "/" + nextName.getAndIncrement();
   }

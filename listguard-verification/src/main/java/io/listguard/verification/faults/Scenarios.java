@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class Scenarios {
   /** Bounds the concurrent mutations of a history, which the checker's cost is exponential in. */
-  private static final int WRITER_COUNT = 5;
+  static final int WRITER_COUNT = 5;
 
   private static final int STRAGGLER_COUNT = 2 * WRITER_COUNT;
   private static final int MAX_PENDING_QUERIES = 64;
@@ -84,7 +84,7 @@ final class Scenarios {
 
   /** The main job: write, commit by one rename or batch and delete, with readers on both names. */
   void runJob(Subtree subtree) {
-    int fileCount = JOB_FILE_COUNTS.get(getRandom().nextInt(JOB_FILE_COUNTS.size()));
+    int fileCount = pickElement(JOB_FILE_COUNTS);
     String temporary = subtree.path() + "/_temporary";
     String output = subtree.path() + "/output";
     CompletableFuture<Void> job =
@@ -266,7 +266,7 @@ final class Scenarios {
             : 0;
     List<String> startKeys =
         List.of("", "", "", "a", "a/a", formatFileName(getRandom().nextInt(entryCount)));
-    String startAfter = pageSize == 0 ? "" : startKeys.get(getRandom().nextInt(startKeys.size()));
+    String startAfter = pageSize == 0 ? "" : pickElement(startKeys);
     return new Call.ListDirectory(path, recursive, pageSize, startAfter);
   }
 
@@ -278,18 +278,22 @@ final class Scenarios {
     return "part-" + index;
   }
 
-  private CompletableFuture<Void> startThreads(int threadCount, Runnable task) {
+  CompletableFuture<Void> startThreads(int threadCount, Runnable task) {
     return CompletableFuture.allOf(
         Stream.generate(() -> CompletableFuture.runAsync(task, threads))
             .limit(threadCount)
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private static void sleepUpTo(Duration limit) {
+  static void sleepUpTo(Duration limit) {
     sleepUninterruptibly(Duration.ofMillis(getRandom().nextLong(limit.toMillis() + 1)));
   }
 
-  private static RandomGenerator getRandom() {
+  static <T> T pickElement(List<T> elements) {
+    return elements.get(getRandom().nextInt(elements.size()));
+  }
+
+  static RandomGenerator getRandom() {
     return ThreadLocalRandom.current();
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A directory whose calls form one history. No call spans two subtrees, so each history is checked
@@ -44,7 +45,11 @@ record Subtree(String path, History history, List<ListGuardClient> clients) {
   }
 
   Result executeCall(Call call) {
-    Result result = startCall(call).join();
+    return delayRetry(startCall(call).join());
+  }
+
+  /** Returns {@code result}, after a delay unless it is an answer. */
+  static Result delayRetry(Result result) {
     if (!result.isAnswer()) {
       sleepUninterruptibly(RETRY_DELAY);
     }
@@ -53,15 +58,19 @@ record Subtree(String path, History history, List<ListGuardClient> clients) {
 
   /** Repeats {@code call}, as a new operation each time, until the cluster answers it. */
   Result executeUntilAnswered(Call call) {
+    return repeatUntilAnswered(call, () -> executeCall(call));
+  }
+
+  static Result repeatUntilAnswered(Object description, Supplier<Result> attempt) {
     long deadlineNanos = System.nanoTime() + ANSWER_TIMEOUT.toNanos();
     while (true) {
-      Result result = executeCall(call);
+      Result result = attempt.get();
       if (result.isAnswer()) {
         return result;
       }
       if (System.nanoTime() > deadlineNanos) {
         throw new IllegalStateException(
-            call + " still gets " + result + " after " + ANSWER_TIMEOUT);
+            description + " still gets " + result + " after " + ANSWER_TIMEOUT);
       }
     }
   }

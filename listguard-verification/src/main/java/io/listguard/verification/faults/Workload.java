@@ -60,7 +60,7 @@ final class Workload {
             subtree -> scenarios.runConflictingCalls(subtree, lagBound.dividedBy(2)),
             subtree -> scenarios.runConflictingCalls(subtree, lagBound.multipliedBy(3)));
     for (int i = 0; i < workerCount; i++) {
-      startWorker(this::createSubtreeWithRandomImport, mix.get(i % mix.size()));
+      startWorker(mix.get(i % mix.size()));
     }
     if (workerCount >= MIN_WORKERS_FOR_LARGE_SCENARIOS) {
       startWorker(this::startLargeImport, scenarios::runChangesDuringImport);
@@ -72,13 +72,18 @@ final class Workload {
     startLoop(directory::checkAbsentNames, Duration.ofMillis(100));
   }
 
+  /** Adds a worker that runs {@code scenario} on one new subtree after another. */
+  void startWorker(Consumer<Subtree> scenario) {
+    startWorker(this::createSubtreeWithRandomImport, scenario);
+  }
+
   private void startWorker(Supplier<Subtree> subtrees, Consumer<Subtree> scenario) {
     Queue<Subtree> recent = new ArrayDeque<>();
     startLoop(() -> runScenario(subtrees.get(), scenario, recent), Duration.ZERO);
   }
 
   /** Repeats {@code step} on its own thread until the workload stops. */
-  private void startLoop(Runnable step, Duration delay) {
+  void startLoop(Runnable step, Duration delay) {
     startTask(
         () -> {
           while (!stopRequested) {
@@ -86,6 +91,23 @@ final class Workload {
             sleepUninterruptibly(delay);
           }
         });
+  }
+
+  /** Runs {@code task} on {@code threadCount} threads, and returns when all have ended. */
+  void runThreads(int threadCount, Runnable task) {
+    scenarios.startThreads(threadCount, task).join();
+  }
+
+  ExecutorService getThreads() {
+    return threads;
+  }
+
+  RunDirectory getDirectory() {
+    return directory;
+  }
+
+  boolean isStopRequested() {
+    return stopRequested;
   }
 
   void stopWorkers() {

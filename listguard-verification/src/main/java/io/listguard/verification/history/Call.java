@@ -21,6 +21,9 @@ public sealed interface Call {
 
   record Delete(String path, boolean recursive) implements Mutation {}
 
+  /** S3's delete, which succeeds whether or not {@code path} is a file, and removes only a file. */
+  record DeleteObject(String path) implements Mutation {}
+
   /** Deletes, and then renames, as one step. None of their paths may be under another. */
   record AtomicBatch(List<Mutation> steps) implements Mutation {
     @Override

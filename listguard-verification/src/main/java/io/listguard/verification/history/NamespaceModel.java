@@ -30,12 +30,19 @@ final class NamespaceModel {
     return path.endsWith("/") ? path : path + "/";
   }
 
+  static boolean isAtOrUnder(String path, String ancestor) {
+    return toDirectoryKey(path).startsWith(toDirectoryKey(ancestor));
+  }
+
   /** Returns the errors that {@code call} may get now. It must succeed if there are none. */
   Set<ErrorCode> findErrors(Call call) {
     if (call instanceof Call.AtomicBatch batch) {
       return findBatchErrors(batch);
     }
     Set<ErrorCode> errors = EnumSet.noneOf(ErrorCode.class);
+    if (call instanceof Call.DeleteObject) {
+      return errors;
+    }
     String path = call.path();
     addParentErrors(path, errors);
     if (call instanceof Call.Put put) {
@@ -57,7 +64,7 @@ final class NamespaceModel {
     if (call instanceof Call.Rename rename) {
       addParentErrors(rename.destination(), errors);
       addDestinationErrors(rename.destination(), isDirectory(path), rename.overwrite(), errors);
-      if (toDirectoryKey(rename.destination()).startsWith(toDirectoryKey(path))) {
+      if (isAtOrUnder(rename.destination(), path)) {
         errors.add(INVALID_ARGUMENT);
       }
     }
@@ -107,6 +114,8 @@ final class NamespaceModel {
       batch.steps().forEach(this::applyMutation);
     } else if (mutation instanceof Call.CreateDirectory) {
       tree.setEntry(toDirectoryKey(mutation.path()), ModelTree.DIRECTORY);
+    } else if (mutation instanceof Call.DeleteObject) {
+      tree.setEntry(mutation.path(), null);
     } else if (mutation instanceof Call.Rename rename) {
       removeSubtree(rename.destination());
       removeSubtree(rename.path())

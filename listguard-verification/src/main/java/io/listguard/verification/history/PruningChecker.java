@@ -60,7 +60,7 @@ public final class PruningChecker {
             });
   }
 
-  private static boolean coversKey(LoggedRequest listing, String key) {
+  static boolean coversKey(LoggedRequest listing, String key) {
     return key.indexOf('/', listing.key().length()) < 0
         && key.compareTo(listing.startKey()) >= 0
         && (listing.endKey().isEmpty() || key.compareTo(listing.endKey()) < 0);

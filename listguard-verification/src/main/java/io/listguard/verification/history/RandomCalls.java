@@ -1,5 +1,7 @@
 package io.listguard.verification.history;
 
+import static io.listguard.verification.history.NamespaceModel.isAtOrUnder;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,10 +62,6 @@ public final class RandomCalls {
           case 2 -> List.of(first, refill);
           default -> List.of(first, refill, new Call.Rename(paths.get(1), paths.get(2), false));
         });
-  }
-
-  private static boolean isAtOrUnder(String path, String ancestor) {
-    return (path + "/").startsWith(ancestor + "/");
   }
 
   public Call generateQuery(RandomGenerator random) {

@@ -7,6 +7,13 @@ public record Violation(Kind kind, String message) {
     ANSWERED_WITHOUT_QUORUM,
     PRUNED_WITHOUT_VERIFICATION,
     BUCKET_NOT_CONVERGED,
+    /** Bytes or attributes left the bucket, although no call deleted or overwrote their file. */
+    OBJECT_LOST,
+    /** An object is visible, hidden or stored where the contract for direct writers forbids it. */
+    DIRECT_WRITE_MISPLACED,
+    /** A table's rows are not those of its committed jobs. */
+    WRONG_ROWS,
+    RESTORE_DIFFERS,
     REPLICAS_DIFFER,
     PARTITION_OVERLOADED,
     /** A call was refused, or its outcome is unknown, although a quorum existed throughout. */

@@ -45,6 +45,17 @@ class LinearizabilityCheckerTest {
   }
 
   @Test
+  void deleteObjectAlwaysSucceedsAndRemovesOnlyAFile() {
+    addSequential(new Call.CreateDirectory("/d"), APPLIED);
+    addFiles("/f");
+    for (String path : List.of("/d", "/f", "/missing/f")) {
+      addSequential(new Call.DeleteObject(path), APPLIED);
+    }
+    addSequential(LIST_ALL, createListing("d/"));
+    assertWrong(LIST_ALL, createListing("d/", "f"), "unexpected entries [f:8]");
+  }
+
+  @Test
   void rejectsFileUnderBothNamesDuringRename() {
     startDirectoryRename();
     assertWrong(LIST_ALL, createListing("d/", "d/1", "d/2", "s/", "s/1", "s/2"), "unexpected");
