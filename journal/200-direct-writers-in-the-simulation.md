@@ -61,3 +61,23 @@ And it required an import to add an object that the tombstone of a renamed direc
 | `LATE_HOLD_SCAN` | The write under the deleted directory is a put between the hold's scan and the prune. `AdoptionMonitor` is gone. | It now shows in the merged root without an import. |
 | `PruningMonitor` | A prune does not wait for the delete of a foreign object. | No removal covers it. It must still stay hidden and intact. |
 | `LATE_SWITCH` | It delays the commit, from a deposed leader. | It waited for a listing of uploads, which a single copy no longer causes. |
+
+## Rule removals
+
+Each row counts the seeds of one kind up to the first failure: `remove_rules.py --step 3 --first-seed 2`, or 1 for the races.
+
+| rule | seeds |
+| --- | --- |
+| `empty-delete-spares` | 11 |
+| `marker-not-empty`, `marker-copy` | 4, 7 |
+| `delete-dated` | 34 |
+| `delete-unlisted`, `delete-earlier-version` | 26, 10 |
+| `rename-follows-overwrite` | 36 |
+| `listing-cutoff` | 10 |
+| `delete-if-match`, `copy-if-absent` | 44, 42 |
+| `copy-attributes` | 4 |
+| `retained-tombstone`, `retained-alarm` | 37 races each |
+
+These counts precede `DirectWriterRaces`. The random load had missed five more removals in 160 to 250 seeds, so each got a script.
+`rename-spares-overwrite`, `claim-fresh-listing` and `precise-clock` fail in the first seed of theirs, and `delete-without-body` in the second.
+The first script for the clock delayed the reply of a reading, which does not move the estimate's upper bound. A delayed request does.

@@ -69,6 +69,7 @@ final class DirectWriterSimulation {
   Simulation.Report run(long seed) {
     try {
       Simulation.limitTaskCount(world);
+      new DirectWriterRaces(deployment, workload, history, parameters.lag()).runRace(seed);
       runLoad();
       checkFinalState(/* imported= */ false);
       if (world.getRandom().nextBoolean()) {

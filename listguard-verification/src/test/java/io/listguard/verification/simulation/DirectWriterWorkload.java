@@ -5,6 +5,7 @@ import static io.listguard.verification.simulation.KeyPaths.stripSlash;
 import static io.listguard.verification.simulation.Parameters.drawOne;
 import static io.listguard.verification.simulation.RecordedCall.NEVER;
 
+import com.google.common.base.Preconditions;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.protocol.DirectoryMarkers;
@@ -237,6 +238,10 @@ final class DirectWriterWorkload implements Workload {
     scheduleAction(() -> startQuery(key));
   }
 
+  void writeNewContent(String key) {
+    history.writeDirectly(key, generateContent(key), /* withAttributes= */ true);
+  }
+
   private void changeKey(String key) {
     if (history.getOccupants().containsKey(key) && random.nextInt(100) < directDeletePercent) {
       history.deleteDirectly(key);
@@ -256,6 +261,18 @@ final class DirectWriterWorkload implements Workload {
       return;
     }
     List<Request> requests = generateRequests(key);
+    if (startRequests(requests, () -> scheduleReactions(key, requests.get(requests.size() - 1)))) {
+      remainingCallCount--;
+    }
+  }
+
+  /** Starts one call, after which the workload takes no related action. */
+  void startRequests(List<Request> requests) {
+    Preconditions.checkState(startRequests(requests, () -> {}), "A call overlaps %s", requests);
+  }
+
+  /** Returns false if an earlier call still locks one of the top-level names. */
+  private boolean startRequests(List<Request> requests, Runnable completionListener) {
     List<String> names =
         requests.stream()
             .flatMap(
@@ -268,9 +285,8 @@ final class DirectWriterWorkload implements Workload {
     if (lockedNames.contains("")
         || (names.contains("") && !lockedNames.isEmpty())
         || names.stream().anyMatch(lockedNames::contains)) {
-      return;
+      return false;
     }
-    remainingCallCount--;
     lockedNames.addAll(names);
     sendRequests(
         requests.stream().map(this::addVersion).toList(),
@@ -278,8 +294,9 @@ final class DirectWriterWorkload implements Workload {
           if (outcome != Outcome.UNKNOWN) {
             names.forEach(lockedNames::remove);
           }
-          scheduleReactions(key, requests.get(requests.size() - 1));
+          completionListener.run();
         });
+    return true;
   }
 
   private Request addVersion(Request request) {
