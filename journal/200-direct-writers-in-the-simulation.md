@@ -81,3 +81,6 @@ Each row counts the seeds of one kind up to the first failure: `remove_rules.py 
 These counts precede `DirectWriterRaces`. The random load had missed five more removals in 160 to 250 seeds, so each got a script.
 `rename-spares-overwrite`, `claim-fresh-listing` and `precise-clock` fail in the first seed of theirs, and `delete-without-body` in the second.
 The first script for the clock delayed the reply of a reading, which does not move the estimate's upper bound. A delayed request does.
+
+`rename-settles` is a miss: 40 seeds of its script pass without the rule. In the one that was traced, the stale copy happens, but the later random load overwrites the file before the final check.
+Before that rule existed, the random load showed the fault in 3 of 1,700 seeds.

@@ -41,7 +41,7 @@ record VersionChecker(
       if (!isRequested(removal) && !isUnavoidable(removal)) {
         violations.add(
             new Violation(
-                Violation.Kind.BUCKET_NOT_CONVERGED,
+                Violation.Kind.OBJECT_LOST,
                 "A %s of '%s' at %s destroyed %s"
                     .formatted(
                         removal.replacement() == null ? "DELETE" : "PUT",
@@ -149,7 +149,7 @@ record VersionChecker(
         .map(
             entry ->
                 new Violation(
-                    Violation.Kind.NOT_LINEARIZABLE,
+                    Violation.Kind.DIRECT_WRITE_MISPLACED,
                     "No call explains '%s' in %s; it is %s"
                         .formatted(
                             entry.name(),
