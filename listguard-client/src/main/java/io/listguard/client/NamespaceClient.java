@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.LookupRequest;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.ResolveRequest;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -135,16 +137,25 @@ final class NamespaceClient {
             deleted ->
                 deleted
                     ? completedFuture(true)
-                    : sender
-                        .send(
-                            Request.newBuilder()
-                                .setOverlay(OverlayRequest.newBuilder().setDeleteUnlisted(target)),
-                            RetryPolicy.forMutation(sender.createDeadline()))
-                        .thenCompose(
-                            reply ->
-                                reply.message().getOverlay().getFoundUnlisted()
-                                    ? attempt.get()
-                                    : completedFuture(false)));
+                    : deleteUnlisted(target.toBuilder())
+                        .thenCompose(found -> found ? attempt.get() : completedFuture(false)));
+  }
+
+  private CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete.Builder target) {
+    Function<OverlayRequest.Builder, CompletableFuture<OverlayResponse>> send =
+        request ->
+            sender
+                .send(
+                    Request.newBuilder().setOverlay(request),
+                    RetryPolicy.forMutation(sender.createDeadline()))
+                .thenApply(reply -> reply.message().getOverlay());
+    return send.apply(OverlayRequest.newBuilder().setGetStoreTime(target.getPath()))
+        .thenCompose(
+            time ->
+                send.apply(
+                    OverlayRequest.newBuilder()
+                        .setDeleteUnlisted(target.setEpochSecond(time.getStoreEpochSecond()))))
+        .thenApply(OverlayResponse::getFoundUnlisted);
   }
 
   /** Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. */

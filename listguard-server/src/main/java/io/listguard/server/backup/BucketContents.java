@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
@@ -18,6 +19,7 @@ import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RetainedKey;
+import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.reconciler.CopyOrigin;
@@ -29,7 +31,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,8 +55,8 @@ final class BucketContents {
 
   private final BackupConnection connection;
   private final BackupHeader header;
-  private final Map<String, RetainedKey> retainedObjects = new HashMap<>();
-  private final Map<String, RetainedKey> retainedPrefixes = new HashMap<>();
+  private final Multimap<String, RetainedKey> retainedObjects = ArrayListMultimap.create();
+  private final Multimap<String, RetainedKey> retainedPrefixes = ArrayListMultimap.create();
   private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
   private final Set<String> ownedKeys = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> ownedSeconds = new ConcurrentHashMap<>();
@@ -73,10 +74,20 @@ final class BucketContents {
     (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
   }
 
-  /** Returns whether a retained tombstone of the backup hides {@code object}. */
-  boolean isRetained(ObjectSummary object) {
-    return covers(retainedObjects.get(object.key()), object)
-        || findRetainedPrefixes(object.key()).anyMatch(retained -> covers(retained, object));
+  /**
+   * Returns whether a retained tombstone of the backup hides {@code object} in a directory with
+   * {@code cutoffSecond}.
+   */
+  boolean isRetained(ObjectSummary object, long cutoffSecond) {
+    return Stream.concat(
+            retainedObjects.get(object.key()).stream(), findRetainedPrefixes(object.key()))
+        .filter(
+            retained ->
+                !retained.getOnlyAtPath()
+                    // The removal of a directory may have followed the backup's snapshot.
+                    || (!retained.getPrefix()
+                        && StoreRecords.appliesAtCutoff(retained.getEpochSecond(), cutoffSecond)))
+        .anyMatch(retained -> covers(retained, object));
   }
 
   /**
@@ -90,17 +101,17 @@ final class BucketContents {
     return IntStream.range(0, key.length())
         .filter(end -> key.charAt(end) == '/')
         .mapToObj(end -> retainedPrefixes.get(key.substring(0, end + 1)))
-        .filter(Objects::nonNull);
+        .flatMap(Collection::stream);
   }
 
   /** Returns whether only a stale listing can show {@code object}. */
   private boolean isDeleted(ObjectSummary object) {
-    RetainedKey retained = retainedObjects.get(object.key());
-    return retained != null && retained.getVerified() && covers(retained, object);
+    return retainedObjects.get(object.key()).stream()
+        .anyMatch(retained -> retained.getVerified() && covers(retained, object));
   }
 
-  private static boolean covers(@Nullable RetainedKey retained, ObjectSummary object) {
-    return retained != null && object.lastModified().getEpochSecond() <= retained.getEpochSecond();
+  private static boolean covers(RetainedKey retained, ObjectSummary object) {
+    return object.lastModified().getEpochSecond() <= retained.getEpochSecond();
   }
 
   /** Returns a tombstone's removal that hides what precedes the backup. */

@@ -221,7 +221,7 @@ final class DirectoryRestore {
     long cutoffSecond = backedUp.get().getCutoffSecond();
     return (cutoffSecond == StoreRecords.NO_CUTOFF
             || backingObject.lastModified().getEpochSecond() <= cutoffSecond)
-        && !bucket.isRetained(backingObject)
+        && !bucket.isRetained(backingObject, cutoffSecond)
         && !bucket.isWrittenAfterBackup(backingObject);
   }
 

@@ -34,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,8 +91,14 @@ final class MutationInputs {
     this.timestamp = timestamp;
   }
 
-  /** With {@code optimistic}, names that are usually absent are left to the commit to check. */
-  CompletableFuture<Void> load(List<Operand> operands, boolean optimistic) {
+  /** In a {@code firstAttempt}, names that are usually absent are left to the commit to check. */
+  CompletableFuture<Void> load(List<Operand> operands, boolean firstAttempt) {
+    // A plan that rests on an assumption must not adopt a file, because it may be refused after
+    // all.
+    boolean optimistic =
+        firstAttempt
+            && operands.stream()
+                .noneMatch(operand -> DirectoryIds.isBacked(operand.handle().getDirectoryId()));
     return visitParents(
         paths,
         operands,
@@ -175,7 +180,7 @@ final class MutationInputs {
     synchronized (transaction) {
       transaction.requireUnmoved(parent.pathIds(), timestamp);
       for (Operand operand : operands) {
-        if (optimistic && operand.usuallyAbsent() && !DirectoryIds.isBacked(parent.getId())) {
+        if (optimistic && operand.usuallyAbsent()) {
           transaction.requireNoEntry(new SlotKey(parent.getId(), operand.path().getName()));
         } else {
           names.add(operand.path().getName());
@@ -188,7 +193,7 @@ final class MutationInputs {
     return index
         .getDirectories()
         .getSlots(parent.getId(), names, timestamp, timestamp)
-        .thenCompose(read -> observeStore(parent, acceptSlots(parent, read), operands))
+        .thenCompose(read -> observeStore(parent, acceptSlots(parent, read)))
         .thenCompose(unused -> loadEmptiness(operands));
   }
 
@@ -233,8 +238,7 @@ final class MutationInputs {
    * for {@link #adoptObservedFiles}, because an entry would no longer follow its producer's
    * changes.
    */
-  private CompletableFuture<Void> observeStore(
-      IndexedDirectory parent, List<String> names, List<Operand> operands) {
+  private CompletableFuture<Void> observeStore(IndexedDirectory parent, List<String> names) {
     if (names.isEmpty()) {
       return completedFuture(null);
     }
@@ -243,19 +247,16 @@ final class MutationInputs {
     Map<String, Entry> found = new ConcurrentSkipListMap<>();
     CompletableFuture<?> observed;
     if (names.size() <= MAX_STORE_LOOKUPS) {
-      Set<String> expectedNames =
-          operands.stream()
-              .filter(operand -> !operand.usuallyAbsent())
-              .map(operand -> operand.path().getName())
-              .collect(Collectors.toSet());
+
       observed =
           Futures.mapAll(
               names,
               name ->
+                  // HEAD finds a new object that LIST does not show yet.
                   view.lookUp(prefix + name)
                       .thenCompose(
                           listed ->
-                              listed.isEmpty() && expectedNames.contains(name)
+                              listed.isEmpty()
                                   ? view.findHead(prefix + name)
                                   : completedFuture(listed))
                       .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
@@ -336,8 +337,7 @@ final class MutationInputs {
             empty ->
                 empty && DirectoryIds.isBacked(directory.getId())
                     ? records
-                        .hasProtectedMarker(
-                            directory.entry().getDirectory(), emptyRemovalKind, timestamp)
+                        .hasProtectedMarker(directory, emptyRemovalKind, timestamp)
                         .thenApply(found -> !found)
                     : completedFuture(empty));
   }

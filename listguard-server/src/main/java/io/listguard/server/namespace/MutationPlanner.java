@@ -228,7 +228,8 @@ final class MutationPlanner {
     Entry moved = markRenamed(source, entry, removal.getLatestEpochSecond());
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);
-    listener.recordChange(transaction, new NamespaceChange.Moved(source, destination, moved));
+    listener.recordChange(
+        transaction, new NamespaceChange.Moved(source, destination, moved, removal));
   }
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */

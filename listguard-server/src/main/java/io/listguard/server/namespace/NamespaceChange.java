@@ -17,5 +17,6 @@ public sealed interface NamespaceChange {
       implements NamespaceChange {}
 
   /** An entry was renamed, which left a tombstone at {@code source}. */
-  record Moved(Position source, Position destination, Entry entry) implements NamespaceChange {}
+  record Moved(Position source, Position destination, Entry entry, Removal removal)
+      implements NamespaceChange {}
 }

@@ -200,6 +200,32 @@ public final class Overlay {
   }
 
   /**
+   * Makes every adoption of {@code path} fail that rests on an earlier answer of the store. Returns
+   * true if one has given it an entry already.
+   */
+  public CompletableFuture<Boolean> fenceAdoptions(NamespacePath path) {
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> paths.locate(path, timestamp))
+        .thenCompose(
+            location -> {
+              if (!(location instanceof Location.Unindexed unindexed
+                  && unindexed.boundary().toPath().equals(path))) {
+                return completedFuture(location instanceof Location.File);
+              }
+              Transaction transaction = index.beginTransaction();
+              SlotKey slot = unindexed.boundary().toSlotKey();
+              transaction.requireMerged(slot, true);
+              transaction.requireVersion(slot, 0);
+              transaction.clearSlot(slot);
+              return Futures.recover(
+                  transaction.commit().thenApply(unused -> false),
+                  ConflictException.class,
+                  conflict -> fenceAdoptions(path));
+            });
+  }
+
+  /**
    * Returns whether the directory was empty at {@code timestamp}. Fails with a {@link
    * ConflictException} if a merged directory changed while the store was read.
    */

@@ -36,10 +36,12 @@ public record RenameDates(List<Long> seconds) {
    * key, or 0.
    */
   public long findFirstRename(Entry file) {
-    if (file.getFile().getRenameEpochSecond() != 0) {
-      return file.getFile().getRenameEpochSecond();
-    }
-    long objectSecond = StoreView.getObjectSecond(file);
+    long ownSecond = file.getFile().getRenameEpochSecond();
+    return ownSecond != 0 ? ownSecond : findFirstRename(StoreView.getObjectSecond(file));
+  }
+
+  /** Returns the date of the first rename that covers an object of {@code objectSecond}, or 0. */
+  public long findFirstRename(long objectSecond) {
     return seconds.stream().filter(second -> second >= objectSecond).findFirst().orElse(0L);
   }
 }

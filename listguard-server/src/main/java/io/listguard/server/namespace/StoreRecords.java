@@ -1,7 +1,6 @@
 package io.listguard.server.namespace;
 
 import io.listguard.objectstore.ListPage;
-import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.server.transaction.proto.Removal;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,6 +8,18 @@ import java.util.concurrent.CompletableFuture;
 public interface StoreRecords {
   /** The cutoff of a directory that is at its backing prefix. */
   long NO_CUTOFF = 0;
+
+  /** How far two nodes' latest estimates of one instant of the store's clock can differ. */
+  long MAX_ESTIMATE_SKEW_SECONDS = 2;
+
+  /**
+   * Returns whether a removal at a key's own path at {@code removalSecond} covers that key in a
+   * directory with {@code cutoffSecond}. It does not if the directory may have been renamed away by
+   * then.
+   */
+  static boolean appliesAtCutoff(long removalSecond, long cutoffSecond) {
+    return cutoffSecond == NO_CUTOFF || removalSecond + MAX_ESTIMATE_SKEW_SECONDS < cutoffSecond;
+  }
 
   /**
    * Returns {@code page} without the deleted objects, the objects dated after {@code cutoffSecond},
@@ -20,5 +31,5 @@ public interface StoreRecords {
 
   /** Returns whether a directory has a marker that a removal of {@code kind} must not delete. */
   CompletableFuture<Boolean> hasProtectedMarker(
-      DirectoryEntry directory, Removal.Kind kind, long timestamp);
+      IndexedDirectory directory, Removal.Kind kind, long timestamp);
 }

@@ -179,14 +179,17 @@ public final class BackupRows {
     Transaction transaction = context.index().beginTransaction();
     for (RetainedKey retained : keys) {
       RowAddress address =
-          retained.getPrefix()
-              ? context.schema().locateRetainedPrefix(retained.getKey())
-              : context.schema().locateRetainedObject(retained.getKey());
+          retained.getOnlyAtPath()
+              ? context.schema().locateRetainedAtPath(retained.getKey())
+              : retained.getPrefix()
+                  ? context.schema().locateRetainedPrefix(retained.getKey())
+                  : context.schema().locateRetainedObject(retained.getKey());
       address.put(
           transaction,
           RetainedTombstone.newBuilder()
               .setEpochSecond(retained.getEpochSecond())
               .setVerified(retained.getVerified())
+              .setOnlyAtPath(retained.getOnlyAtPath())
               .setCreatedTimestamp(context.index().getLatestTimestamp())
               .build());
     }
@@ -234,7 +237,8 @@ public final class BackupRows {
           .setKey(Schema.getRetainedKey(row))
           .setPrefix(Schema.isRetainedPrefix(row))
           .setEpochSecond(tombstone.getEpochSecond())
-          .setVerified(tombstone.getVerified());
+          .setVerified(tombstone.getVerified())
+          .setOnlyAtPath(tombstone.getOnlyAtPath());
     } else {
       // An ownership row spells its key as a retained tombstone does.
       Optional.of(Schema.getRetainedKey(row))

@@ -200,11 +200,7 @@ final class ClaimResolver {
     if (!claim.hasWrite() && second > getLatestOwnSecond(claim)) {
       return completedFuture(false);
     }
-    boolean emptyMarker =
-        object.key().endsWith("/")
-            && object.size() == 0
-            && claim.getWrite().getSourceMarkerKey().isEmpty();
-    return emptyMarker || object.etag().equals(claim.getEtag())
+    return isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())
         ? completedFuture(true)
         : context
             .probe()
@@ -214,6 +210,12 @@ final class ClaimResolver {
                     head.isPresent()
                         && head.get().summary().etag().equals(object.etag())
                         && ObjectWriter.hasStamp(head.get(), claim));
+  }
+
+  private static boolean isEmptyMarker(Claim claim, ObjectSummary object) {
+    return object.key().endsWith("/")
+        && object.size() == 0
+        && claim.getWrite().getSourceMarkerKey().isEmpty();
   }
 
   /** Returns the latest date of the version that {@code claim} wrote or is to delete. */
@@ -244,7 +246,8 @@ final class ClaimResolver {
           return resolution
               .readSources(findings)
               .thenCompose(unused -> resolution.checkCopies(findings))
-              .thenCompose(unused -> resolution.run(findings, observedNanos));
+              .thenCompose(unused -> Futures.mapAll(findings, resolution::confirmStamp))
+              .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
         },
         context.scheduler());
   }
@@ -379,6 +382,42 @@ final class ClaimResolver {
       return decisions.computeIfAbsent(settled.row(), unused -> new RowDecision());
     }
 
+    /** Returns whether the slot and its path are still those for which {@code settled} writes. */
+    private boolean isCurrent(SettledClaim settled) {
+      Claim.Write write = settled.claim().getWrite();
+      boolean copiesMarker = markers.containsKey(write.getSourceMarkerKey());
+      return view.isPresent()
+          && view.get().getSlot(write.getName()).getVersion() == write.getSlotVersion()
+          && (write.getSourceMarkerKey().isEmpty() || copiesMarker)
+          && (StagingKeys.isStagingKey(settled.key())
+              || settled.key().equals(view.get().prefix() + write.getName())
+              || (copiesMarker
+                  && MarkerKeeper.getMarkerKeys(view.get().prefix()).contains(settled.key())));
+    }
+
+    /** A copy that is about to be deleted may have been rewritten directly with the same bytes. */
+    CompletableFuture<Finding> confirmStamp(Finding finding) {
+      SettledClaim settled = finding.settled();
+      if (!settled.claim().hasWrite()
+          || finding.occupant() != Occupant.EXPECTED
+          || !StagingKeys.isNaturalKey(settled.key())
+          || isEmptyMarker(settled.claim(), finding.object())
+          || isCurrent(settled)) {
+        return completedFuture(finding);
+      }
+      return context
+          .probe()
+          .findHead(settled.key())
+          .thenApply(
+              head ->
+                  head.isPresent()
+                          && head.get().summary().lastModified().getEpochSecond()
+                              >= finding.getEpochSecond()
+                          && !ObjectWriter.hasStamp(head.get(), settled.claim())
+                      ? new Finding(settled, Occupant.FOREIGN, finding.object())
+                      : finding);
+    }
+
     private void resolveWrite(Finding finding) {
       SettledClaim settled = finding.settled();
       Claim claim = settled.claim();
@@ -386,17 +425,7 @@ final class ClaimResolver {
       if (claim.getAcknowledged() && finding.occupant() == Occupant.NONE) {
         contradictedClaims.add(settled);
       }
-      String sourceMarkerKey = claim.getWrite().getSourceMarkerKey();
-      StoredRow sourceMarker = markers.get(sourceMarkerKey);
-      boolean current =
-          view.isPresent()
-              && view.get().getSlot(name).getVersion() == claim.getWrite().getSlotVersion()
-              && (sourceMarkerKey.isEmpty() || sourceMarker != null)
-              && (StagingKeys.isStagingKey(settled.key())
-                  || settled.key().equals(view.get().prefix() + name)
-                  || (sourceMarker != null
-                      && MarkerKeeper.getMarkerKeys(view.get().prefix()).contains(settled.key())));
-      if (!current) {
+      if (!isCurrent(settled)) {
         // Whatever changed the slot or the path has queued its own task.
         discardWrite(finding);
       } else if (finding.occupant() != Occupant.EXPECTED && replacedSources.containsKey(name)) {
@@ -581,7 +610,8 @@ final class ClaimResolver {
                 transaction,
                 MarkerFinder.describeMarker(finding.object()).setAdopted(source != null).build());
         if (source != null) {
-          MarkerKeeper.releaseMarker(transaction, context.recorder(), source);
+          MarkerKeeper.releaseMarker(
+              transaction, context.recorder(), source, /* anyBeforeSecond= */ 0);
         }
       } else {
         Entry entry = view.getSlot(write.getName()).getEntry();

@@ -62,12 +62,15 @@ record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
                       .startsWith("aws:kms")) {
                 metadata = metadata.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, context));
               }
+              // A direct writer may have stored the same bytes again, with other attributes.
+              boolean described =
+                  file.getHasAllAttributes()
+                      && (isClientUpload(file)
+                          || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
               // A single copy keeps even the tags that the store does not count.
               boolean readsTags =
-                  !file.getHasAllAttributes()
-                      || head.tagCount() > 0
-                      || file.getLength() > maxSingleCopyBytes;
-              boolean readsGrants = !file.getHasAllAttributes() || hasGrants(file.getHeadersMap());
+                  !described || head.tagCount() > 0 || file.getLength() > maxSingleCopyBytes;
+              boolean readsGrants = !described || hasGrants(file.getHeadersMap());
               return addSubresources(file.getObjectKey(), metadata, readsTags, readsGrants);
             });
   }

@@ -2,12 +2,14 @@ package io.listguard.server.reconciler;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.SlotTask;
@@ -17,6 +19,7 @@ import io.listguard.server.transaction.proto.NamedSlot;
 import io.listguard.server.transaction.proto.Removal;
 import io.listguard.server.transaction.proto.Slot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +73,7 @@ record DirectChanges(ReconcilerContext context) {
             });
   }
 
-  SlotTask createSuspectTask(Slot slot) {
+  private SlotTask createSuspectTask(Slot slot) {
     return context
         .recorder()
         .createSlotTask(context.config().getSettleTime())
@@ -83,18 +86,41 @@ record DirectChanges(ReconcilerContext context) {
         && object.etag().equals(WorkRecorder.getObjectEtag(slot.getEntry().getFile()));
   }
 
-  CompletableFuture<Void> confirmSuspects(
+  /** Makes the second check, or the first for a task that is not marked as a suspect's. */
+  CompletableFuture<Void> checkSuspects(
       DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
     return context
         .probe()
         .observeKeys(
             view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
-        .thenAccept(
+        .thenCompose(
             observation -> {
+              List<PendingSlot> changed = new ArrayList<>();
+              List<ObjectSummary> replacements = new ArrayList<>();
               for (PendingSlot suspect : suspects) {
                 ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
-                resolveSuspect(view, suspect, object, changes);
+                Slot slot = view.getSlot(suspect.name());
+                if (object == null || matchesEntry(object, slot) || predatesEntry(object, slot)) {
+                  resolveSuspect(view, suspect, object, changes);
+                } else {
+                  changed.add(suspect);
+                  replacements.add(object);
+                }
               }
+              // A replacement may have been deleted while the file had another path.
+              return context
+                  .filter()
+                  .filterObjects(replacements, StoreRecords.NO_CUTOFF, /* since= */ 0)
+                  .thenApply(visible -> Maps.uniqueIndex(visible, ObjectSummary::key))
+                  .thenAccept(
+                      visible ->
+                          changed.forEach(
+                              suspect ->
+                                  resolveSuspect(
+                                      view,
+                                      suspect,
+                                      visible.get(view.prefix() + suspect.name()),
+                                      changes)));
             });
   }
 
@@ -107,6 +133,8 @@ record DirectChanges(ReconcilerContext context) {
     boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
     if (matchesEntry(object, slot)) {
       changes.deleteRow(suspect.row());
+    } else if (slot.getVersion() != suspect.task().getSuspectVersion()) {
+      changes.replaceRow(suspect.row(), createSuspectTask(slot));
     } else if (object != null && predatesEntry(object, slot)) {
       context
           .monitor()

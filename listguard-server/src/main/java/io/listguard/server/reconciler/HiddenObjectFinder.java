@@ -118,9 +118,14 @@ record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, StoreProbe
           .thenCompose(
               location -> {
                 if (!(location instanceof Location.Directory found)) {
-                  return location instanceof Location.Unindexed
-                      ? Futures.runAll(keys, key -> classifyUnindexed(key, timestamp))
-                      : completedFuture(null);
+                  if (location instanceof Location.Unindexed) {
+                    return Futures.runAll(keys, key -> classifyUnindexed(key, timestamp));
+                  }
+                  // The retained tombstone of an ancestor can hide a whole subtree.
+                  keys.stream()
+                      .filter(isSuspect)
+                      .forEach(key -> kinds.put(key, Finding.Kind.UNINDEXED_OBJECT));
+                  return completedFuture(null);
                 }
                 return rows.findOwned(keys)
                     .thenCompose(

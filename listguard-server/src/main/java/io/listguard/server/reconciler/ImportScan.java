@@ -213,6 +213,7 @@ final class ImportScan {
                         prefix + child.getKey() + (child.getValue().hasDirectory() ? "/" : ""));
     return CompletableFuture.allOf(
         context.hiddenObjects().recordSuspects(suspects),
+        context.hiddenObjects().recordSightings(),
         context.hiddenObjects().recordImported(addedKeys));
   }
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -194,7 +195,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
     }
     return CompletableFuture.allOf(
         context.retained().retainObjects(objectSeconds),
-        context.retained().retainPrefixes(prefixSeconds));
+        context.retained().retainPrefixes(prefixSeconds, Set.of()));
   }
 
   private CompletableFuture<Void> endHold(StoredRow row, ImportTask task) {

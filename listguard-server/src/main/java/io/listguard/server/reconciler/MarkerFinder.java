@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
-import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.transaction.proto.Removal;
 import java.util.List;
@@ -33,15 +33,15 @@ record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter) {
   }
 
   /** Returns the directory's marker rows and, if it is merged, the markers that it would adopt. */
-  CompletableFuture<List<Marker>> findMarkers(DirectoryEntry directory, long timestamp) {
-    long id = directory.getDirectoryId();
+  CompletableFuture<List<Marker>> findMarkers(IndexedDirectory directory, long timestamp) {
+    long id = directory.getId();
     return rows.index()
         .getDirectories()
         .isMerged(id, timestamp)
         .thenCompose(
             merged ->
                 merged
-                    ? findUnowned(directory.getBackingPrefix(), directory.getCutoffEpochSecond())
+                    ? findUnowned(directory.getBackingPrefix(), directory.getCutoffSecond())
                     : completedFuture(List.of()))
         .thenCombine(
             rows.readMarkers(id),

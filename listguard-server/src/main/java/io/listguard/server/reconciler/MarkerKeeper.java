@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
@@ -56,7 +57,9 @@ final class MarkerKeeper {
     Schema.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
   }
 
-  static void releaseMarker(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
+  /** Also releases any other version that is dated before {@code anyBeforeSecond}. */
+  static void releaseMarker(
+      Transaction transaction, WorkRecorder recorder, StoredRow marker, long anyBeforeSecond) {
     marker.delete(transaction);
     String key = getObjectKey(marker);
     Marker value = marker.parse(Marker.parser());
@@ -64,7 +67,12 @@ final class MarkerKeeper {
         transaction,
         marker.address().partition(),
         Map.of(key, value.getEtag()),
-        Map.of(key, ReleasedVersions.newBuilder().setEpochSecond(value.getEpochSecond()).build()));
+        Map.of(
+            key,
+            ReleasedVersions.newBuilder()
+                .setEpochSecond(value.getEpochSecond())
+                .setAnyBeforeEpochSecond(anyBeforeSecond)
+                .build()));
   }
 
   /** Returns {@code marker} as the source of a copy. */
@@ -126,7 +134,7 @@ final class MarkerKeeper {
     return context.namespace().getOverlay().isEmpty(view.directory(), view.timestamp());
   }
 
-  /** Returns the markers that a rename left behind and that have content or user metadata. */
+  /** Returns the markers that a rename left behind and that have content or attributes. */
   private CompletableFuture<List<StoredRow>> findMarkersToCopy(
       DirectoryView view, List<StoredRow> markers) {
     return Futures.filterAll(
@@ -152,8 +160,13 @@ final class MarkerKeeper {
         });
   }
 
+  /** Every marker has a content type, and may have the bucket's default encryption. */
   private static boolean hasOwnData(ObjectHead head) {
     return head.summary().size() > 0
+        || head.tagCount() > 0
+        || !Map.of(ObjectMetadata.ENCRYPTION, "AES256")
+            .entrySet()
+            .containsAll(head.metadata().headers().entrySet())
         || !Set.of(ObjectWriter.STAMP_NAME).containsAll(head.metadata().userMetadata().keySet());
   }
 
@@ -258,7 +271,8 @@ final class MarkerKeeper {
 
   private CompletableFuture<Void> queueTask(DirectoryView view, List<StoredRow> obsoleteMarkers) {
     Transaction transaction = context.index().beginBackgroundTransaction();
-    obsoleteMarkers.forEach(marker -> releaseMarker(transaction, context.recorder(), marker));
+    obsoleteMarkers.forEach(
+        marker -> releaseMarker(transaction, context.recorder(), marker, /* anyBeforeSecond= */ 0));
     context.recorder().addSlotTask(transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO);
     return transaction.commit().thenRun(() -> {});
   }

@@ -240,11 +240,11 @@ final class ObjectWriter {
     if (!etag.isEmpty()) {
       return deleteVersion(attempt, etag, /* followsStamp= */ true);
     }
-    // The claim took over from an unacknowledged write, whose object may not be shown yet.
+    // The claim took over from an unacknowledged write. A blind DELETE could hit only a direct
+    // write.
     return findHead(attempt.key())
         .thenCompose(
-            head ->
-                head.isEmpty() ? sendDelete(attempt, null) : deleteStamped(attempt, head.get()));
+            head -> head.isEmpty() ? completedFuture(null) : deleteStamped(attempt, head.get()));
   }
 
   private CompletableFuture<Void> deleteVersion(

@@ -3,26 +3,30 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.transaction.proto.Removal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
  * Removes tombstones that hide nothing any more.
  *
- * <p>Invariant: a tombstone is removed only after this sequence. Nothing at or under its key is
- * owned, claimed or held, so the store's answer is current; LIST shows nothing there, or shows a
- * direct write that the removal did not cover, and in a merged directory HEAD agrees; still nothing
- * is owned, claimed or held; a directory's tombstone is retained; and at the commit the tombstone
- * has the same version and its directory the same path.
+ * <p>Invariant: a tombstone is removed only after this sequence. A lag bound has passed since the
+ * removal; nothing at or under its key is owned, claimed or held, so the store's answer is current;
+ * LIST shows nothing there, or shows a direct write that the removal did not cover, and in a merged
+ * directory HEAD agrees; still nothing is owned, claimed or held; a directory's tombstone is
+ * retained; and at the commit the tombstone has the same version and its directory the same path.
  */
 record Pruner(ReconcilerContext context) {
   private record Tombstone(String key, Removal removal, PendingSlot task) {
@@ -37,9 +41,6 @@ record Pruner(ReconcilerContext context) {
 
   CompletableFuture<Void> pruneTombstones(
       DirectoryView view, List<PendingSlot> tasks, ChangeBatch changes) {
-    if (tasks.isEmpty()) {
-      return completedFuture(null);
-    }
     String prefix = view.getHiddenPrefix();
     List<Tombstone> tombstones =
         tasks.stream()
@@ -47,7 +48,11 @@ record Pruner(ReconcilerContext context) {
                 task ->
                     new Tombstone(
                         prefix + task.name(), view.getSlot(task.name()).getRemoval(), task))
+            .filter(tombstone -> context.isSettled(tombstone.removal().getLatestEpochSecond()))
             .toList();
+    if (tombstones.isEmpty()) {
+      return completedFuture(null);
+    }
     // The objects under a held prefix may belong to another directory.
     return context
         .rows()
@@ -82,6 +87,8 @@ record Pruner(ReconcilerContext context) {
         .probe()
         .observeNames(prefix, Lists.transform(tombstones, Tombstone::key))
         .thenCompose(
+            observation -> retainOccupied(tombstones, observation).thenApply(unused -> observation))
+        .thenCompose(
             observation ->
                 Futures.filterAll(
                     tombstones,
@@ -99,6 +106,35 @@ record Pruner(ReconcilerContext context) {
                                                   Problems.describeForeignObject(key)));
                                   return hidden.isEmpty();
                                 })));
+  }
+
+  /**
+   * Retains each file's tombstone whose key has another producer's object. The slot can be lost
+   * with its directory's name, and a newer object can give way to a covered one for a lag bound.
+   */
+  private CompletableFuture<Void> retainOccupied(
+      List<Tombstone> tombstones, StoreProbe.Observation observation) {
+    Map<String, Long> seconds = new LinkedHashMap<>();
+    List<ObjectSummary> objects = new ArrayList<>();
+    for (Tombstone tombstone : tombstones) {
+      ObjectSummary object = observation.objects().get(tombstone.key());
+      Removal removal = tombstone.removal();
+      if (object != null && removal.getKind() == Removal.Kind.FILE && Removals.isDated(removal)) {
+        objects.add(object);
+        seconds.put(object.key(), Removals.getObjectSecond(removal));
+      }
+    }
+    return context
+        .filter()
+        .filterObjects(objects, StoreRecords.NO_CUTOFF, /* since= */ 0)
+        .thenCompose(
+            visible ->
+                context
+                    .retained()
+                    .retainObjects(
+                        Maps.filterKeys(
+                            seconds,
+                            Set.copyOf(Lists.transform(visible, ObjectSummary::key))::contains)));
   }
 
   /** Returns an object or a common prefix that only {@code tombstone} keeps out of listings. */
@@ -140,16 +176,19 @@ record Pruner(ReconcilerContext context) {
 
   /** The tombstone of each object was retained when its delete was verified. */
   private CompletableFuture<Void> retainDirectories(List<Tombstone> tombstones) {
+    Set<String> filePrefixes = new LinkedHashSet<>();
     Map<String, Long> seconds = new LinkedHashMap<>();
     for (Tombstone tombstone : tombstones) {
       Removal removal = tombstone.removal();
-      if (removal.getKind() != Removal.Kind.FILE) {
+      if (removal.getKind() == Removal.Kind.FILE) {
+        filePrefixes.add(tombstone.key() + "/");
+      } else {
         seconds.put(
             tombstone.key() + "/",
             Removals.isDated(removal) ? Removals.getSubtreeSecond(removal) : 0);
       }
     }
-    return context.retained().retainPrefixes(seconds);
+    return context.retained().retainPrefixes(seconds, filePrefixes);
   }
 
   private void removeTombstone(DirectoryView view, PendingSlot tombstone, ChangeBatch changes) {

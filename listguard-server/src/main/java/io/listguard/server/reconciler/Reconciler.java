@@ -339,13 +339,19 @@ public final class Reconciler implements AutoCloseable {
               .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))
               .thenApply(response::setHiddenObjects);
       case DELETE_UNLISTED ->
-          new UnlistedDeleter(context.namespace(), context.retained(), context.clock())
+          createUnlistedDeleter()
               .deleteUnlisted(request.getDeleteUnlisted())
               .thenApply(response::setFoundUnlisted);
+      case GET_STORE_TIME ->
+          createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);
       case CHECK -> PageCheck.checkPage(context, request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");
     };
+  }
+
+  private UnlistedDeleter createUnlistedDeleter() {
+    return new UnlistedDeleter(context.namespace(), context.retained(), context.clock());
   }
 
   private CompletableFuture<Backlog> readBacklog(String path) {

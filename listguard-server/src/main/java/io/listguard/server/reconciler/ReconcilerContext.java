@@ -180,4 +180,9 @@ record ReconcilerContext(
                         scheduler))
         .thenApply(unused -> accepted.get());
   }
+
+  /** Returns whether the store shows every write that it dates up to {@code epochSecond}. */
+  boolean isSettled(long epochSecond) {
+    return clock().estimateTime().earliestSecond() > epochSecond + config().getLagSeconds();
+  }
 }

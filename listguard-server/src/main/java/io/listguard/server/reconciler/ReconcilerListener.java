@@ -6,8 +6,8 @@ import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
-import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
@@ -82,7 +82,7 @@ public final class ReconcilerListener implements NamespaceListener {
 
   @Override
   public CompletableFuture<Boolean> hasProtectedMarker(
-      DirectoryEntry directory, Removal.Kind kind, long timestamp) {
+      IndexedDirectory directory, Removal.Kind kind, long timestamp) {
     return Futures.recover(
         new MarkerFinder(rows, probe, filter)
             .findMarkers(directory, timestamp)

@@ -113,9 +113,8 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
     /** Within the lag bound of a direct overwrite, a copy could still read the replaced version. */
     private boolean hasSettledSource(PendingSlot file) {
       return !occupiesNaturalKey(file)
-          || context.clock().estimateTime().earliestSecond()
-              > view.directory().getRenameSecond(view.getSlot(file.name()).getEntry())
-                  + context.config().getLagSeconds();
+          || context.isSettled(
+              view.directory().getRenameSecond(view.getSlot(file.name()).getEntry()));
     }
 
     /** Returns the attempts that were started. */

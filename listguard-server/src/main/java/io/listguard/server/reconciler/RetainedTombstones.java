@@ -1,14 +1,20 @@
 package io.listguard.server.reconciler;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.Transaction;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The tombstones that outlive their slots, by object key or prefix. A real store promises no lag
@@ -33,17 +39,29 @@ record RetainedTombstones(Index index, RowFinder rows) {
   }
 
   /** As {@link #retainObjects}, but not in a directory that has been renamed away from the key. */
-  CompletableFuture<Void> retainAtPath(String key, long epochSecond) {
-    return retainAll(
-        Map.of(key, epochSecond), rows.schema()::locateRetainedObject, /* onlyAtPath= */ true);
+  CompletableFuture<Void> retainAtPath(Map<String, Long> secondsByKey) {
+    return retainAll(secondsByKey, rows.schema()::locateRetainedAtPath, /* onlyAtPath= */ true);
   }
 
   /**
    * Records that each prefix was removed, so that it is shown only if it has a visible object, and
-   * hides all objects under it up to its date. Fails with a {@link ConflictException}.
+   * hides all objects under it up to its date, or up to that of an earlier directory of its name.
+   * Fails with a {@link ConflictException}.
+   *
+   * @param filePrefixes those of removed files, which count only if a directory had their name
    */
-  CompletableFuture<Void> retainPrefixes(Map<String, Long> secondsByPrefix) {
-    return retainAll(secondsByPrefix, rows.schema()::locateRetainedPrefix, /* onlyAtPath= */ false);
+  CompletableFuture<Void> retainPrefixes(
+      Map<String, Long> secondsByPrefix, Set<String> filePrefixes) {
+    return rows.findSparseRows(
+            Sets.union(secondsByPrefix.keySet(), filePrefixes), rows.schema()::locateRetainedAtPath)
+        .thenCompose(
+            atPath -> {
+              Map<String, Long> seconds = new LinkedHashMap<>(secondsByPrefix);
+              atPath.forEach(
+                  (prefix, row) -> seconds.merge(prefix, parse(row).getEpochSecond(), Math::max));
+              return retainAll(
+                  seconds, rows.schema()::locateRetainedPrefix, /* onlyAtPath= */ false);
+            });
   }
 
   private CompletableFuture<Void> retainAll(
@@ -89,18 +107,27 @@ record RetainedTombstones(Index index, RowFinder rows) {
         .setCreatedTimestamp(index.getLatestTimestamp());
   }
 
-  CompletableFuture<Map<String, RetainedTombstone>> findObjects(Collection<String> keys) {
-    return rows.findSparseRows(keys, rows.schema()::locateRetainedObject)
-        .thenApply(RetainedTombstones::parseAll);
+  CompletableFuture<Multimap<String, RetainedTombstone>> findObjects(Collection<String> keys) {
+    return findAll(keys, rows.schema()::locateRetainedObject);
   }
 
-  CompletableFuture<Map<String, RetainedTombstone>> findPrefixes(Collection<String> prefixes) {
-    return rows.findSparseRows(prefixes, rows.schema()::locateRetainedPrefix)
-        .thenApply(RetainedTombstones::parseAll);
+  CompletableFuture<Multimap<String, RetainedTombstone>> findPrefixes(Collection<String> prefixes) {
+    return findAll(prefixes, rows.schema()::locateRetainedPrefix);
   }
 
-  private static Map<String, RetainedTombstone> parseAll(Map<String, StoredRow> found) {
-    return Maps.transformValues(found, RetainedTombstones::parse);
+  private CompletableFuture<Multimap<String, RetainedTombstone>> findAll(
+      Collection<String> keys, Function<String, RowAddress> locator) {
+    List<RowAddress> addresses =
+        keys.stream()
+            .flatMap(key -> Stream.of(locator.apply(key), rows.schema().locateRetainedAtPath(key)))
+            .toList();
+    return rows.findSparseRows(addresses, address -> address)
+        .thenApply(
+            found ->
+                found.values().stream()
+                    .collect(
+                        ImmutableListMultimap.toImmutableListMultimap(
+                            Schema::getRetainedKey, RetainedTombstones::parse)));
   }
 
   static RetainedTombstone parse(StoredRow row) {

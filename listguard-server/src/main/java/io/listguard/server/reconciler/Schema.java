@@ -83,6 +83,13 @@ record Schema(int partitionCount) {
         getPartition(objectKey), getSiblingOrderKey(Table.RETAINED_TOMBSTONE, objectKey));
   }
 
+  /** Locates the row that hides an object key or a prefix only at its own path. */
+  RowAddress locateRetainedAtPath(String key) {
+    return key.endsWith("/")
+        ? locateRetainedPrefix(key + SEPARATOR + "/")
+        : locateRetainedObject(key + SEPARATOR);
+  }
+
   /** Locates the retained tombstone of a directory, in the same partition as its ancestors'. */
   RowAddress locateRetainedPrefix(String prefix) {
     return new RowAddress(
@@ -96,7 +103,10 @@ record Schema(int partitionCount) {
 
   /** Returns the object key or the prefix of a retained tombstone. */
   static String getRetainedKey(StoredRow retained) {
-    return Rows.getText(retained.address().key(), 0).replace(SEPARATOR, "");
+    String text = Rows.getText(retained.address().key(), 0);
+    String suffix = "/" + SEPARATOR + "/";
+    boolean prefixAtPath = text.startsWith(SEPARATOR) && text.endsWith(suffix);
+    return (prefixAtPath ? text.substring(0, text.length() - 1) : text).replace(SEPARATOR, "");
   }
 
   static RowAddress locateHidden(String key) {

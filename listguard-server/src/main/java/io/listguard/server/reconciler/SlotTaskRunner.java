@@ -57,11 +57,11 @@ record SlotTaskRunner(
         tombstones.add(pending);
       } else if (Relocator.isDisplaced(slot.getEntry(), view.prefix() + pending.name())) {
         displacedFiles.add(pending);
-      } else if (slot.hasEntry() && slot.getVersion() == pending.task().getSuspectVersion()) {
+      } else if (slot.getEntry().hasFile()
+          && (slot.getVersion() == pending.task().getSuspectVersion()
+              // A file that was renamed back needs no copy, which would find a replaced source.
+              || view.directory().getRenameSecond(slot.getEntry()) != 0)) {
         suspects.add(pending);
-      } else if (slot.getEntry().getFile().getRenameEpochSecond() != 0) {
-        // A file that was renamed back needs no copy, which would have found a replaced source.
-        changes.replaceRow(pending.row(), directChanges.createSuspectTask(slot));
       } else {
         changes.deleteRow(pending.row());
       }
@@ -69,7 +69,7 @@ record SlotTaskRunner(
     return CompletableFuture.allOf(
             pruner.pruneTombstones(view, tombstones, changes),
             relocator.relocateFiles(view, displacedFiles, changes),
-            directChanges.confirmSuspects(view, suspects, changes))
+            directChanges.checkSuspects(view, suspects, changes))
         .thenCompose(unused -> changes.commit());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -16,10 +17,10 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.transaction.Index;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,12 +47,29 @@ final class StoreFilter {
 
   /** The retained tombstones that can affect one page. */
   private record Tombstones(
-      Map<String, RetainedTombstone> objects, Map<String, RetainedTombstone> prefixes) {
-    Stream<RetainedTombstone> findAbove(String key) {
-      return prefixes.isEmpty()
-          ? Stream.of()
-          : Schema.getDirectoryPrefixes(key).stream()
-              .flatMap(prefix -> Stream.ofNullable(prefixes.get(prefix)));
+      Multimap<String, RetainedTombstone> objects, Multimap<String, RetainedTombstone> prefixes) {
+    /**
+     * A row that a directory's removal wrote would also hide its objects from a listing at an
+     * earlier snapshot. So it counts only for an import, and once a prefix at or above it has been
+     * pruned since, which no such listing outlasts. Until then a slot hides the prefix.
+     */
+    List<RetainedTombstone> findAbove(String key, long cutoffSecond) {
+      if (prefixes.isEmpty()) {
+        return List.of();
+      }
+      List<RetainedTombstone> found = new ArrayList<>();
+      long prunedTimestamp = cutoffSecond == LATEST_CUTOFF ? Long.MAX_VALUE : 0;
+      for (String prefix : Schema.getDirectoryPrefixes(key)) {
+        for (RetainedTombstone tombstone : prefixes.get(prefix)) {
+          if (!tombstone.getOnlyAtPath()) {
+            prunedTimestamp = Math.max(prunedTimestamp, tombstone.getCreatedTimestamp());
+            found.add(tombstone);
+          } else if (tombstone.getCreatedTimestamp() < prunedTimestamp) {
+            found.add(tombstone);
+          }
+        }
+      }
+      return found;
     }
   }
 
@@ -104,7 +122,7 @@ final class StoreFilter {
                           .filter(
                               prefix ->
                                   cutoffSecond != StoreRecords.NO_CUTOFF
-                                      || tombstones.findAbove(prefix).findAny().isPresent())
+                                      || !tombstones.findAbove(prefix, cutoffSecond).isEmpty())
                           .toList(),
                       prefix ->
                           isOccupied(new Subtree(prefix, cutoffSecond))
@@ -154,15 +172,14 @@ final class StoreFilter {
     }
     Optional<RetainedTombstone> hider =
         Stream.concat(
-                Stream.ofNullable(tombstones.objects().get(object.key())),
-                tombstones.findAbove(object.key()))
+                tombstones.objects().get(object.key()).stream(),
+                tombstones.findAbove(object.key(), cutoffSecond).stream())
             .filter(
                 tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
             .filter(
                 tombstone ->
                     !tombstone.getOnlyAtPath()
-                        || cutoffSecond == StoreRecords.NO_CUTOFF
-                        || tombstone.getEpochSecond() < cutoffSecond)
+                        || StoreRecords.appliesAtCutoff(tombstone.getEpochSecond(), cutoffSecond))
             .findFirst();
     hider.ifPresent(
         tombstone -> {
@@ -202,8 +219,7 @@ final class StoreFilter {
    * Returns whether the store shows an object under {@code prefix} that a retained tombstone hides.
    */
   CompletableFuture<Boolean> hasHiddenObject(String prefix) {
-    return findPage(
-        prefix, StoreRecords.NO_CUTOFF, (shown, visible) -> visible.size() < shown.size());
+    return findPage(prefix, LATEST_CUTOFF, (shown, visible) -> visible.size() < shown.size());
   }
 
   private CompletableFuture<Boolean> findPage(

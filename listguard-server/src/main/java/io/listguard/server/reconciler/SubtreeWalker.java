@@ -169,12 +169,39 @@ record SubtreeWalker(
     context.recorder().releaseFiles(transaction, files);
   }
 
-  private void purgeMarker(Transaction transaction, StoredRow marker, Removal removal) {
+  /**
+   * The prefix of a directory that was deleted as empty shows again, so its deletes must outlive
+   * it.
+   */
+  private CompletableFuture<Void> retainFiles(DirectoryTask task, List<NamedSlot> tombstones) {
+    Map<String, Long> seconds = new LinkedHashMap<>();
+    if (Removals.isNonRecursive(task.getRemoval())) {
+      for (NamedSlot named : tombstones) {
+        Removal removal = named.getSlot().getRemoval();
+        if (removal.getKind() == Removal.Kind.FILE && Removals.isDated(removal)) {
+          seconds.put(task.getPrefix() + named.getName(), Removals.getObjectSecond(removal));
+        }
+      }
+    }
+    return context.retained().retainAtPath(seconds);
+  }
+
+  private void purgeMarker(Transaction transaction, StoredRow marker, DirectoryTask task) {
+    Removal removal = task.getRemoval();
     if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())) {
       marker.delete(transaction);
       context.schema().locateOwned(MarkerKeeper.getObjectKey(marker)).delete(transaction);
     } else {
-      MarkerKeeper.releaseMarker(transaction, context.recorder(), marker);
+      long anyBeforeSecond = 0;
+      if (Removals.isDated(removal) && !Removals.isNonRecursive(removal)) {
+        long second =
+            MarkerKeeper.getMarkerKeys(task.getPrefix()).contains(MarkerKeeper.getObjectKey(marker))
+                ? removal.getLatestEpochSecond()
+                : new RenameDates(task.getRenameEpochSecondsList())
+                    .findFirstRename(marker.parse(Marker.parser()).getEpochSecond());
+        anyBeforeSecond = second + 1;
+      }
+      MarkerKeeper.releaseMarker(transaction, context.recorder(), marker, anyBeforeSecond);
     }
   }
 
@@ -205,7 +232,12 @@ record SubtreeWalker(
                 page,
                 (transaction, slots) -> purgeSlots(transaction, directoryId, task, slots));
     return visitSlots(directoryId, /* tombstones= */ false, purgePage)
-        .thenCompose(unused -> visitSlots(directoryId, /* tombstones= */ true, purgePage))
+        .thenCompose(
+            unused ->
+                visitSlots(
+                    directoryId,
+                    /* tombstones= */ true,
+                    page -> retainFiles(task, page).thenCompose(retained -> purgePage.apply(page))))
         .thenCompose(unused -> deleteSlotTasks(directoryId))
         .thenCompose(unused -> context.rows().readMarkers(directoryId))
         .thenCompose(
@@ -213,8 +245,7 @@ record SubtreeWalker(
                 context.finishTask(
                     row,
                     transaction -> {
-                      markers.forEach(
-                          marker -> purgeMarker(transaction, marker, task.getRemoval()));
+                      markers.forEach(marker -> purgeMarker(transaction, marker, task));
                       Schema.locateById(Table.MOVED_DIRECTORY, directoryId).delete(transaction);
                       transaction.dropDirectory(directoryId);
                     }));

@@ -22,9 +22,12 @@ record UnlistedDeleter(NamespaceService namespace, RetainedTombstones retained, 
    * Returns true if the path has an entry to delete. Otherwise no earlier version will be shown.
    */
   CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete request) {
-    return clock
-        .requirePreciseEstimate()
-        .thenCompose(unused -> deleteUpTo(request, clock.estimateTime().latestSecond()));
+    return getLatestSecond()
+        .thenCompose(second -> deleteUpTo(request, Math.min(second, request.getEpochSecond())));
+  }
+
+  CompletableFuture<Long> getLatestSecond() {
+    return clock.requirePreciseEstimate().thenApply(unused -> clock.estimateTime().latestSecond());
   }
 
   private CompletableFuture<Boolean> deleteUpTo(UnlistedDelete request, long second) {
@@ -41,7 +44,8 @@ record UnlistedDeleter(NamespaceService namespace, RetainedTombstones retained, 
               }
               return request.getMarker()
                   ? completedFuture(false)
-                  : hideEarlierVersions(path, location, second).thenApply(unused -> false);
+                  : hideEarlierVersions(path, location, second)
+                      .thenCompose(unused -> namespace.getOverlay().fenceAdoptions(path));
             });
   }
 
@@ -64,7 +68,7 @@ record UnlistedDeleter(NamespaceService namespace, RetainedTombstones retained, 
     }
     if (!(location instanceof Location.Unindexed unindexed
         && unindexed.key().equals(path.toKey()))) {
-      writes.add(retained.retainAtPath(path.toKey(), second));
+      writes.add(retained.retainAtPath(Map.of(path.toKey(), second)));
     }
     return Futures.runAll(writes, write -> write);
   }

@@ -15,6 +15,7 @@ import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.ImportTask;
 import io.listguard.server.reconciler.proto.ReleasedObject;
 import io.listguard.server.reconciler.proto.ReleasedVersions;
+import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.reconciler.proto.SlotTask;
 import io.listguard.server.transaction.DirectoryIds;
 import io.listguard.server.transaction.Index;
@@ -84,6 +85,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
           position.toPath().toPrefix(),
           removal,
           position.parent().getRenameDates());
+      retainSubtree(transaction, position, removal);
     }
     if (!removed.replaced()) {
       addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
@@ -100,8 +102,24 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
       holdBackingPrefix(transaction, entry.getDirectory());
+      retainSubtree(transaction, moved.source(), moved.removal());
       addMovedDirectory(
           transaction, entry.getDirectory(), moved.destination().toPath().toPrefix(), copyDelay);
+    }
+  }
+
+  /** Keeps what a directory's tombstone hides, since the next use of its name replaces the slot. */
+  private void retainSubtree(Transaction transaction, Position position, Removal removal) {
+    if (!Removals.isNonRecursive(removal) && !isInTemporaryDirectory(position)) {
+      schema
+          .locateRetainedAtPath(position.toPath().toPrefix())
+          .put(
+              transaction,
+              RetainedTombstone.newBuilder()
+                  .setEpochSecond(removal.getLatestEpochSecond())
+                  .setCreatedTimestamp(index.getLatestTimestamp())
+                  .setOnlyAtPath(true)
+                  .build());
     }
   }
 
@@ -126,7 +144,9 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
 
   /** Returns when a first attempt to prune is likely to succeed. Safety does not depend on it. */
   private Duration getPruneDelay(Position position, Entry removed) {
-    return mayHaveNaturalKeys(position, removed) ? config.getDeleteTime() : config.lagBound();
+    return mayHaveNaturalKeys(position, removed)
+        ? config.getDeleteTime()
+        : config.getConcurrentWriteDelay();
   }
 
   private static boolean mayHaveNaturalKeys(Position position, Entry entry) {
@@ -227,17 +247,14 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   }
 
   /**
-   * Returns the versions that the copy of {@code file} preserves. The copy of another producer's
-   * object has the attributes of its latest version, so an identical one from before the rename
-   * counts too.
+   * Returns the versions that the copy of {@code file} preserves. A copy from a natural key has the
+   * attributes of its latest version, so an identical one from before the rename counts too.
    */
   static ReleasedVersions getCopiedVersions(Entry file, IndexedDirectory parent) {
-    boolean adopted =
-        file.getFile().getCopyEpochSecond() == 0
-            && StagingKeys.isNaturalKey(file.getFile().getObjectKey());
+    boolean natural = StagingKeys.isNaturalKey(file.getFile().getObjectKey());
     return ReleasedVersions.newBuilder()
         .setEpochSecond(
-            Math.max(StoreView.getObjectSecond(file), adopted ? parent.getRenameSecond(file) : 0))
+            Math.max(StoreView.getObjectSecond(file), natural ? parent.getRenameSecond(file) : 0))
         .build();
   }
 

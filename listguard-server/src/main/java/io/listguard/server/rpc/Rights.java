@@ -66,7 +66,7 @@ public final class Rights {
       case OVERLAY ->
           switch (request.getOverlay().getBodyCase()) {
             case GET_BACKLOG, EXPLAIN -> Right.RIGHT_READ;
-            case UPLOAD_LEASE, DELETE_UNLISTED -> Right.RIGHT_WRITE;
+            case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
             default -> Right.RIGHT_ADMIN;
           };
       case BACKUP, BODY_NOT_SET -> Right.RIGHT_ADMIN;
@@ -93,6 +93,7 @@ public final class Rights {
                 case START_IMPORT -> request.getOverlay().getStartImport();
                 case GET_HIDDEN_OBJECTS -> request.getOverlay().getGetHiddenObjects();
                 case DELETE_UNLISTED -> request.getOverlay().getDeleteUnlisted().getPath();
+                case GET_STORE_TIME -> request.getOverlay().getGetStoreTime();
                 default -> "/";
               });
       case ADMIN, BACKUP, BODY_NOT_SET -> Stream.of("/");

@@ -34,7 +34,7 @@ class ClaimSenderTest {
     fixture.deletePath("/a");
     fixture.world.runFor(Duration.ofSeconds(40));
     fixture.deletePath("/b");
-    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2).plusSeconds(1));
     assertThat(claims).extracting(KeyDeadline::key).containsAll(KEYS);
 
     // Both claims settle during a store outage, so one scan renews them together.

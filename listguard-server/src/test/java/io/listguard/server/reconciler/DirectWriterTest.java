@@ -75,12 +75,28 @@ class DirectWriterTest {
     }
   }
 
+  private OverlayRequest.Builder createUnlistedDelete(String path) {
+    long second =
+        fixture
+            .sendOverlay(OverlayRequest.newBuilder().setGetStoreTime(path))
+            .getStoreEpochSecond();
+    return OverlayRequest.newBuilder()
+        .setDeleteUnlisted(UnlistedDelete.newBuilder().setPath(path).setEpochSecond(second));
+  }
+
   private boolean deleteUnlisted(String path) {
-    return fixture
-        .sendOverlay(
-            OverlayRequest.newBuilder()
-                .setDeleteUnlisted(UnlistedDelete.newBuilder().setPath(path)))
-        .getFoundUnlisted();
+    return fixture.sendOverlay(createUnlistedDelete(path)).getFoundUnlisted();
+  }
+
+  @Test
+  void lateDeleteOfAMissingKeyHidesNoLaterWrite() {
+    addObjects("d/keep");
+    OverlayRequest.Builder delete = createUnlistedDelete("/d/new");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.sendOverlay(delete);
+    addObjects("d/new");
+
+    assertThat(fixture.listKeys()).contains("d/new");
   }
 
   @ParameterizedTest
@@ -259,6 +275,95 @@ class DirectWriterTest {
 
     fixture.assertConvergesTo(Map.of("f", "newer"));
     assertThat(fixture.readFile("/f")).isEqualTo("newer");
+  }
+
+  @Test
+  void directoryThatIsRenamedBackFollowsAnEarlierOverwrite() {
+    addObjects("d/f");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.awaitIdle("/d");
+    bucket.putObject("d/f", "newer");
+    fixture.renamePath("/d", "/e");
+    fixture.renamePath("/e", "/d");
+
+    fixture.assertConvergesTo(Map.of("d/f", "newer"));
+    assertThat(fixture.readFile("/d/f")).isEqualTo("newer");
+  }
+
+  @Test
+  void renameTakesAnIdenticalRewriteOfAClientsFile() {
+    fixture.putFile("/f", "bytes");
+    fixture.awaitIdle("/");
+    bucket.putObject("f", "bytes", new ObjectMetadata("", Map.of("producer", "direct")));
+    fixture.renamePath("/f", "/g");
+
+    fixture.assertConvergesTo(Map.of("g", "bytes"));
+    assertThat(bucket.awaitRequest(store -> store.headObject("g")).metadata().userMetadata())
+        .containsEntry("producer", "direct");
+  }
+
+  @Test
+  void fileThatIsRenamedBackFollowsNoDeletedObject() {
+    addObjects("d/f", "d/g");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.awaitIdle("/d");
+    fixture.renamePath("/d", "/e");
+    fixture.world.runFor(CONCURRENCY_WINDOW);
+    bucket.putObject("d/f", "deleted");
+    assertThat(deleteUnlisted("/d/f")).isFalse();
+    fixture.renamePath("/e", "/d");
+    fixture.awaitIdle("/");
+
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/g");
+    assertThat(bucket.getContents()).containsEntry("d/f", "deleted");
+  }
+
+  @Test
+  void overwriteReplacesAnObjectThatIsNotListedYet() {
+    addObjects("d/keep");
+    bucket.putObject("d/f", "old");
+    fixture.putFile("/d/f", "new");
+
+    fixture.assertConvergesTo(Map.of("d/keep", "d/keep", "d/f", "new"));
+  }
+
+  @Test
+  void markerInARenamedDirectoryProtectsItsDirectory() {
+    bucket.putObject("t/d/", "content");
+    addObjects("t/d/f");
+    fixture.renamePath("/t", "/u");
+    fixture.deletePath("/u/d/f");
+
+    assertNotEmpty(() -> deleteEmptyDirectory("/u/d", Delete.MarkerPolicy.NO_MARKER));
+    fixture.assertConvergesTo(Map.of("u/d/", "content"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ObjectMetadata.TAGGING, "cache-control"})
+  void emptyMarkerWithAnAttributeFollowsARename(String header) {
+    bucket.putObject("t/", "", ObjectMetadata.EMPTY.withHeaders(Map.of(header, "a=b")));
+    addObjects("t/f");
+    fixture.renamePath("/t", "/u");
+
+    fixture.assertConvergesTo(Map.of("u/", "", "u/f", "t/f"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hiddenObjectOfADeletedDirectoryStaysHiddenAfterItsNameIsReused(boolean asFile) {
+    fixture.createDirectory("/d");
+    addObjects("d/hidden");
+    fixture.deletePath("/d");
+    if (asFile) {
+      fixture.putFile("/d", "file");
+      fixture.deletePath("/d");
+    } else {
+      fixture.createDirectory("/d");
+      deleteEmptyDirectory("/d", Delete.MarkerPolicy.EMPTY_MARKER);
+    }
+
+    assertListsFor(LAG.multipliedBy(15), key -> true);
+    assertThat(bucket.getContents()).containsEntry("d/hidden", "d/hidden");
   }
 
   @Test

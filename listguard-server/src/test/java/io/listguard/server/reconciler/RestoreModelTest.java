@@ -221,16 +221,10 @@ class RestoreModelTest {
                       || (backedUp != null && backedUp.content().equals(content))
                       || workload.history.contains(Map.entry(key, content))
                       || content.startsWith(DIRECT_CONTENT_PREFIX)
-                      || (key.endsWith("/") && (workload.hasDirectWriter || isStalePrefix(key))))
+                      || (key.endsWith("/") && workload.hasDirectWriter))
               .as("'%s' with '%s' existed at or after the backup", key, content)
               .isTrue();
         });
-  }
-
-  /** A file that takes a directory's name replaces its tombstone, so none is retained for it. */
-  private boolean isStalePrefix(String prefix) {
-    return staleObjects.stream().anyMatch(object -> object.key().startsWith(prefix))
-        && workload.fileKeys.stream().anyMatch(key -> prefix.startsWith(key + "/"));
   }
 
   private boolean isSource(String objectKey, Map<String, String> namespace) {

@@ -59,9 +59,8 @@ final class RestoreWorkload {
   final Set<Map.Entry<String, String>> history = new HashSet<>();
 
   /** The keys at which the model has had a file. */
-  final Set<String> fileKeys = new HashSet<>();
-
   final List<String> log = new ArrayList<>();
+
   final boolean hasDirectWriter;
 
   private final ReconcilerFixture fixture;
@@ -234,9 +233,6 @@ final class RestoreWorkload {
 
   private void addNode(String key, Node node) {
     model.put(key, node);
-    if (!key.endsWith("/")) {
-      fileKeys.add(key);
-    }
     history.add(Map.entry(key, node.content()));
     markAncestorsChanged(key);
   }

@@ -81,6 +81,10 @@ class StagingCommitTest {
       fixture.putFile("/d/early" + i, "content");
     }
     fixture.world.runFor(LAG.multipliedBy(3));
+    // A node that has not heard of the split plans its first commit twice, which costs a read.
+    for (int i = 0; i < 20; i++) {
+      fixture.putFile("/d/late" + i, "content");
+    }
     UploadLease lease = fixture.requestLease(0);
     var requestCount = new AtomicInteger();
     fixture.cluster.setRequestFilter(

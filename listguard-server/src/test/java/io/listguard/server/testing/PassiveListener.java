@@ -3,8 +3,8 @@ package io.listguard.server.testing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.objectstore.ListPage;
-import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
@@ -40,7 +40,7 @@ public interface PassiveListener extends NamespaceListener {
 
   @Override
   default CompletableFuture<Boolean> hasProtectedMarker(
-      DirectoryEntry directory, Removal.Kind kind, long timestamp) {
+      IndexedDirectory directory, Removal.Kind kind, long timestamp) {
     return completedFuture(false);
   }
 }

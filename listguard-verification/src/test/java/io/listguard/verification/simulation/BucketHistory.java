@@ -80,6 +80,11 @@ final class BucketHistory {
     return replacementNanosById.getOrDefault(version.id(), RecordedCall.NEVER);
   }
 
+  /** Returns whether {@code key} has held an object that ListGuard wrote. */
+  boolean hadOwnObject(String key) {
+    return formerOccupants.get(key).stream().anyMatch(occupant -> !occupant.direct());
+  }
+
   boolean wasChangedDirectly(String key) {
     return directlyChangedKeys.contains(key);
   }

@@ -77,11 +77,20 @@ record FinalStateChecker(
   private Optional<String> checkVersion(VersionState state) {
     ObjectVersion version = state.version;
     List<String> storedKeys = checker.history().findKeys(version);
-    if (state.getPossibleKeys().isEmpty() && !state.mayBeKept && !storedKeys.isEmpty()) {
+    // No directory adopts a marker that replaces ListGuard's own while that is being verified.
+    boolean mayBeKept =
+        state.mayBeKept || (version.isMarker() && checker.history().hadOwnObject(version.key()));
+    if (state.getPossibleKeys().isEmpty() && !mayBeKept && !storedKeys.isEmpty()) {
       return Optional.of(storedKeys + " still has the removed " + state);
     }
     return findRequiredKey(state)
         .filter(key -> checker.isIntact(version))
+        .filter(
+            key ->
+                imported
+                    || !version.direct()
+                    || !unreadableKeys.contains(key)
+                    || !checker.model().mayBeAdopted(key))
         .flatMap(
             key -> {
               if (!version.isMarker()

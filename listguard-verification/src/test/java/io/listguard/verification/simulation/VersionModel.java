@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The specification for direct writers: derives from the calls and the times of the direct writes
@@ -34,6 +35,9 @@ final class VersionModel {
 
   private static final long WINDOW_NANOS = CONCURRENCY_WINDOW.toNanos();
 
+  /** A shorter call has had no attempt that was left unanswered. */
+  private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(200).toNanos();
+
   /** An interval in which {@code directory} was certainly authoritative and never imported. */
   private record ClosedDirectory(String directory, long startNanos, long endNanos) {}
 
@@ -47,6 +51,8 @@ final class VersionModel {
 
   /** The paths at and under which the index may decide alone. */
   private final Set<String> indexedPaths = new TreeSet<>();
+
+  private final Set<String> attemptedKeys = new TreeSet<>();
 
   private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
   private boolean importRequested;
@@ -71,6 +77,11 @@ final class VersionModel {
   /** Returns whether an entry or an authoritative directory may hide an object at {@code key}. */
   boolean mayBeIndexed(String key) {
     return shadowing || indexedPaths.stream().anyMatch(path -> isAtOrUnder(key, path));
+  }
+
+  /** Returns whether a call that changed nothing may have given {@code key} an entry. */
+  boolean mayBeAdopted(String key) {
+    return attemptedKeys.contains(key);
   }
 
   /** Returns whether no direct write may show at {@code key} in the interval. */
@@ -134,6 +145,12 @@ final class VersionModel {
         case DELETE -> applyDelete(call, path);
         case IMPORT -> applyImport(call, path);
       }
+    }
+    if (request.kind() != Kind.IMPORT && call.endNanos() - call.startNanos() > MIN_ATTEMPT_NANOS) {
+      // An attempt that timed out may adopt its operands, whatever its repetition answers.
+      Stream.of(path, destination)
+          .filter(operand -> !operand.isEmpty())
+          .forEach(attemptedKeys::add);
     }
     if (request.version() != null) {
       addClientVersion(call, request.version());
@@ -246,6 +263,8 @@ final class VersionModel {
               && !shadowing
               && !indexedPaths.contains("")) {
             state.hideOwnKey(call.endNanos());
+            // A delete that neither LIST nor HEAD shows the object to can only hide it.
+            state.mayBeKept |= !isSettled(state, call);
           }
         } else if (request.forced() && isUnder(key, path)) {
           state.markRemovable(call.startNanos());
