@@ -1,0 +1,66 @@
+# 250: Where the index's CPU goes
+
+The customer's load takes 13 to 15 index cores, and the target is 5. The published roofline explained about 2.5 of them.
+
+**Method.** One machine with 32 AMD EPYC vCPUs runs three index nodes, the clients and the store. Unless stated otherwise a figure is from one run of
+`bench nightly --profile one-machine --max-lag 2s` with a short warm-up, at 5,000 listings/s. Such runs differ by about 10%, so smaller differences mean nothing.
+
+## By thread and by load, at c5a2355
+
+| threads | cores, three nodes |
+| --- | --- |
+| client event loops | 4.2 |
+| workers, which run the reconciler | 2.6 |
+| peer event loops | 2.0 |
+| applying entries | 1.15 |
+| the log | 0.9 |
+| compaction | 0.55 |
+| not attributed here | 3.4 |
+| total | 14.8 |
+
+| load | index cores |
+| --- | --- |
+| all | 14.8 |
+| without writes | 6.9 |
+| without reads | 12.5 |
+| all, at 90 s lag and full length | 13.2 |
+
+Either half alone costs far more than it saves when it is removed: 6.9 + 12.5 is 4.6 cores more than the whole. That part is the price of being awake.
+The nodes wake a thread about 70,000 times a second, and a wake-up costs 35 to 60 µs on this machine, cache misses included. That is 2.5 to 4.2 cores.
+It also explains why the cores barely rise from 5,000 to 15,000 listings/s: more requests share each wake-up.
+
+## One file's life
+
+`experiments/reconciler-cost/run.sh`, on a simulated cluster in one thread, with warm caches and no sockets or RocksDB:
+
+| step | CPU, µs | row writes | point reads | store requests |
+| --- | --- | --- | --- | --- |
+| create | 114 | 5.5 | 5.3 | 1 |
+| copy | 164 | 4.2 | 7.6 | 1 |
+| delete | 50 | 4.1 | 2.0 | 0 |
+| delete of the object, and prune | 87 | 4.1 | 3.1 | 1 |
+| total | 415 | 17.8 | 18.0 | 3 |
+
+At 5,000 files a second that logic is 2.1 cores. With the fixes of 155 to 192, RocksDB takes about 3.4 more: compaction 1.4, point reads 1.2 and applying 0.9.
+So the present rows and logic alone exceed the target of 5 cores, before any message is sent. No change to threads or messages can reach it.
+
+## What was tried
+
+| build | index cores | p99 at 15,000/s, ms | fate |
+| --- | --- | --- | --- |
+| c5a2355 | 14.8 | | |
+| with the fixes of 155 to 192 | 15.7 | 104 | The product. Each deleted file has its own DELETE and a retained tombstone. |
+| sealed directories (251) | 15.7 | 360 | experiments |
+| the same, with fewer threads and larger write batches | 14.1 | 217 | Not kept: it trades latency for CPU. |
+| own Raft core (220) | 14.6 | 262 | experiments |
+| the same, with the log synced by its thread | 13.6 | 139 | experiments |
+
+With TLS, a store that takes 20 ms and 5 ms between nodes, the product took 12.9 cores.
+
+**Wrong guess:** that reads were the larger half, because most requests are reads. Removing all of them saves 2.3 cores.
+
+## What is not done
+
+- The threads above explain 77% of the CPU, not 90%. Opens, deletes and the reconciler were not switched off one by one.
+- Not built: reads behind a shared read index, clients that address a partition's leader, and reconciliation by directory range.
+  By these figures the last should come first, because it alone removes rows.
