@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
  * and size of directory (journal/142-split-policy.md). Round 0 is the warm-up.
  */
 public final class SplitCost extends ScenarioCommand {
-  private static final int REPLICA_COUNT = 3;
+  private static final int NODE_COUNT = 3;
 
   @Option(names = "--policies", split = ",", paramLabel = "THRESHOLD:FAN_OUT")
   private String[] policies = {"2048:18", "256:18", "16384:18", "2048:6", "2048:3"};
@@ -65,7 +65,7 @@ public final class SplitCost extends ScenarioCommand {
   void runScenario(ScenarioContext context) throws IOException, InterruptedException {
     this.context = context;
     writers = context.createClients(96);
-    for (int node = 0; node < REPLICA_COUNT; node++) {
+    for (int node = 0; node < NODE_COUNT; node++) {
       var address = context.getIndexNode(node).getSettings().get(NodeSettings.CLIENT_ADDRESS);
       readers.add(context.createClientBuilder().fixedEndpoints(address.toString()).build());
     }
@@ -106,19 +106,19 @@ public final class SplitCost extends ScenarioCommand {
     IntFunction<CompletableFuture<Void>> listDirectory =
         index ->
             readers
-                .get(index % REPLICA_COUNT)
-                .listAsync(pathPrefix + index / REPLICA_COUNT % directoryCount)
+                .get(index % NODE_COUNT)
+                .listAsync(pathPrefix + index / NODE_COUNT % directoryCount)
                 .thenAccept(
                     listing -> {
                       // Later listings reuse the blocks that the first one received.
                       ViolationException.checkAnswer("The entry count", (long) size, (long) listing.getEntryCount());
-                      if (index < REPLICA_COUNT * directoryCount) {
+                      if (index < NODE_COUNT * directoryCount) {
                         ViolationException.checkAnswer(
                             "The digest", expectedDigest, ListingDigest.hashListing(listing));
                       }
                     });
-    measureCalls("cold", REPLICA_COUNT * directoryCount, REPLICA_COUNT, listDirectory);
-    measureCalls("validation", validationCount, 4 * REPLICA_COUNT, listDirectory);
+    measureCalls("cold", NODE_COUNT * directoryCount, NODE_COUNT, listDirectory);
+    measureCalls("validation", validationCount, 4 * NODE_COUNT, listDirectory);
   }
 
   private <T> void measureCalls(
@@ -141,7 +141,7 @@ public final class SplitCost extends ScenarioCommand {
 
   /** Leaves out the JIT compiler, the collector and RocksDB's threads, which run in bursts. */
   private long readIndexCpuNanos() {
-    for (int node = 0; node < REPLICA_COUNT; node++) {
+    for (int node = 0; node < NODE_COUNT; node++) {
       long pid = context.getIndexNode(node).findHandle().orElseThrow().pid();
       for (File thread : new File("/proc/" + pid + "/task").listFiles()) {
         try {

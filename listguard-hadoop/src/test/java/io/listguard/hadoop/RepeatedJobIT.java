@@ -38,6 +38,20 @@ class RepeatedJobIT {
   }
 
   @Test
+  void jobFailsIfAnotherPublishedItsNewOutputWithoutAMarker() throws IOException {
+    var late = new CommitterJob(table, 1).setupJob();
+    var unmarked = new CommitterJob(table, 2);
+    unmarked.configuration.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false);
+    unmarked.setupJob().runTask(0, "part-first").commitJob();
+
+    assertThatIOException()
+        .isThrownBy(late.runTask(0, "part-second")::commitJob)
+        .withMessageContaining(table);
+
+    assertThat(listFiles(table)).containsExactly("part-first");
+  }
+
+  @Test
   void jobThatWaitedInAQueueFailsIfItsOutputWasCommitted() throws IOException {
     new CommitterJob(table, 1).setupJob().runTask(0, "first").commitJob();
     var queued = new CommitterJob(table, 2);

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class MapReduceCommitter extends AtomicCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(MapReduceCommitter.class);
   private static final String NEW_OUTPUT_FLAG = "new-output";
+  private static final String DATA_FILE_PREFIX = "part-";
 
   private final CommitRules existingOutputRules;
   private final Path stockWorkPath;
@@ -70,18 +71,24 @@ final class MapReduceCommitter extends AtomicCommitter {
   }
 
   /**
-   * The job's own side files and nested outputs may have created the directory, so the success
-   * marker is the evidence of another job, where there is one.
+   * The job's own side files and nested outputs may have created the directory, so the evidence of
+   * another job is a data file directly in it, or else the success marker. A partitioned job has
+   * its marker in the table's root.
    */
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
     if (!client.exists(getStagingPath(NEW_OUTPUT_FLAG))) {
       return existingOutputRules;
     }
-    Path evidence =
+    String output = fileSystem.toClientPath(getOutputPath());
+    boolean hasOnlySideFiles =
         isMarkingSuccess(context)
-            ? new Path(getOutputPath(), SUCCEEDED_FILE_NAME)
-            : getOutputPath();
+            && client.exists(output)
+            && client.list(output).stream()
+                .noneMatch(
+                    entry -> !entry.isDirectory() && entry.name().startsWith(DATA_FILE_PREFIX));
+    Path evidence =
+        hasOnlySideFiles ? new Path(getOutputPath(), SUCCEEDED_FILE_NAME) : getOutputPath();
     return CommitRules.of(fileSystem.toClientPath(evidence), ConflictAction.FAIL);
   }
 
