@@ -8,6 +8,7 @@ so each run found other ones: 12 in 20,000, then 5 in 21,000, 2, 3 and 0 in 33,3
 | --- | --- | --- |
 | Hidden objects of a deleted directory showed after its name was reused and freed. | The next use of a name replaces its slot, and with it the date that the tombstone covered. | The removal's own transaction writes a retained row. |
 | A deleted file returned after its directory was deleted as empty. | The purge dropped the directory's tombstones. | The purge retains them. |
+| That fix hid a live file of another directory, in 1 of 35,000 seeds. | The emptied directory had been renamed since the delete, so the key was never its own. | Only deletes since its last rename are retained. |
 | A direct write with the bytes of a discarded copy was deleted. | The ETag matched. | HEAD must show the claim's stamp. |
 | A key showed after the gateway had acknowledged its delete. | An adoption that had seen the object committed afterwards. | The delete rewrites the slot, which makes that adoption conflict. |
 | A write was hidden 90 s after a delete of its key. | A delayed duplicate of the request took the store's time when it ran. | The client fetches the time first and sends it along. That costs the delete of a missing key a round trip. |

@@ -9,6 +9,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.RenameDates;
+import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.Marker;
 import io.listguard.server.reconciler.proto.ReleasedVersions;
@@ -171,15 +172,19 @@ record SubtreeWalker(
 
   /**
    * The prefix of a directory that was deleted as empty shows again, so its deletes must outlive
-   * it.
+   * it. Those from before its last rename were of other keys.
    */
   private CompletableFuture<Void> retainFiles(DirectoryTask task, List<NamedSlot> tombstones) {
     Map<String, Long> seconds = new LinkedHashMap<>();
     if (Removals.isNonRecursive(task.getRemoval())) {
+      long renameSecond = task.getRenameEpochSecondsList().stream().reduce(0L, Math::max);
       for (NamedSlot named : tombstones) {
         Removal removal = named.getSlot().getRemoval();
-        if (removal.getKind() == Removal.Kind.FILE && Removals.isDated(removal)) {
-          seconds.put(task.getPrefix() + named.getName(), Removals.getObjectSecond(removal));
+        long second = removal.getLatestEpochSecond();
+        if (removal.getKind() == Removal.Kind.FILE
+            && Removals.isDated(removal)
+            && second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS >= renameSecond) {
+          seconds.put(task.getPrefix() + named.getName(), Math.max(second, renameSecond));
         }
       }
     }

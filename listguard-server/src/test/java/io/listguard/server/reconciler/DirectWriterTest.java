@@ -319,6 +319,23 @@ class DirectWriterTest {
   }
 
   @Test
+  void tombstoneOfARenamedDirectoryHidesNothingAtItsNewPath() {
+    addObjects("a/f");
+    fixture.createDirectory("/c");
+    fixture.putFile("/c/f", "deleted");
+    fixture.world.runFor(LAG.multipliedBy(5));
+    fixture.deletePath("/c/f");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.renamePath("/a", "/b");
+    fixture.renamePath("/c", "/a");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(fixture.resolveTarget("/a"))));
+
+    fixture.assertConvergesTo(Map.of("b/f", "a/f"));
+  }
+
+  @Test
   void overwriteReplacesAnObjectThatIsNotListedYet() {
     addObjects("d/keep");
     bucket.putObject("d/f", "old");

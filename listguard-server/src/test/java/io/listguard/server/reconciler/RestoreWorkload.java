@@ -58,7 +58,6 @@ final class RestoreWorkload {
   /** Every key and content that the model has had. The caller clears it. */
   final Set<Map.Entry<String, String>> history = new HashSet<>();
 
-  /** The keys at which the model has had a file. */
   final List<String> log = new ArrayList<>();
 
   final boolean hasDirectWriter;
