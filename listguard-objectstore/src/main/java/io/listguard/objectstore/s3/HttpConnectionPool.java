@@ -40,7 +40,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keep-alive HTTP/1.1 connections to one endpoint. They use the shared {@link EventLoops}.
+ * Keep-alive HTTP/1.1 connections to one endpoint.
  *
  * <p>Invariant: a request is written at most once, and its listener gets exactly one last call.
  */
@@ -77,7 +77,7 @@ final class HttpConnectionPool implements AutoCloseable {
   private final AtomicInteger rotation = new AtomicInteger();
   private volatile boolean closed;
 
-  HttpConnectionPool(URI endpoint) {
+  HttpConnectionPool(URI endpoint, EventLoops eventLoops) {
     boolean secure = endpoint.getScheme().equals("https");
     host = endpoint.getHost();
     port = endpoint.getPort() >= 0 ? endpoint.getPort() : secure ? 443 : 80;
@@ -89,7 +89,7 @@ final class HttpConnectionPool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    EventLoops.getShared().getGroup().forEach(loop -> shards.add(new Shard((EventLoop) loop)));
+    eventLoops.getGroup().forEach(loop -> shards.add(new Shard((EventLoop) loop)));
   }
 
   /** Prefers the caller's own event loop, which needs no wake-up. */

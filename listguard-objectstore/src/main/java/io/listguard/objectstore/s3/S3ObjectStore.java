@@ -23,6 +23,7 @@ import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.WriteMode;
+import io.listguard.protocol.rpc.EventLoops;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -47,8 +48,12 @@ public final class S3ObjectStore implements ObjectStore {
   private volatile long clockOffsetMillis;
 
   public S3ObjectStore(S3Config config) {
+    this(config, EventLoops.getShared());
+  }
+
+  public S3ObjectStore(S3Config config, EventLoops eventLoops) {
     signer = new RequestSigner(config);
-    connections = new HttpConnectionPool(config.endpoint());
+    connections = new HttpConnectionPool(config.endpoint(), eventLoops);
   }
 
   /** With an empty key, the request would create or delete the bucket. */

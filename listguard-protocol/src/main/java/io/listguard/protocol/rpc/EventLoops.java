@@ -10,6 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -22,6 +24,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,15 +54,31 @@ public final class EventLoops implements AutoCloseable {
   }
 
   public EventLoops(String name, int threadCount) {
-    group = createGroup(name, threadCount);
-    acceptor = createGroup(name + "-accept", 1);
+    this(name, threadCount, Duration.ZERO);
   }
 
-  private static EventLoopGroup createGroup(String name, int threadCount) {
+  /**
+   * Creates loops that poll their sockets once per {@code pollInterval}, unless that is zero. It
+   * saves wake-ups, and delays each event by up to that time.
+   */
+  public EventLoops(String name, int threadCount, Duration pollInterval) {
+    group = createGroup(name, threadCount, pollInterval);
+    acceptor = createGroup(name + "-accept", 1, Duration.ZERO);
+  }
+
+  private static EventLoopGroup createGroup(String name, int threadCount, Duration pollInterval) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, /* daemon= */ true),
-        USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlers, Object... unused) {
+        return pollInterval.isZero()
+            ? super.newChild(executor, handlers)
+            : new PacedEventLoop(this, executor, handlers, pollInterval);
+      }
+    };
   }
 
   /** Returns the JVM-wide instance, which must not be closed. Its threads start on first use. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Clients that take calls in turn. Each has its own connection and listing cache. */
 final class ClientPool implements Closeable {
@@ -37,19 +38,38 @@ final class ClientPool implements Closeable {
   private final CallPolicy policy;
   private final Executor executor;
   private final Runnable onRefusal;
-  private final AtomicInteger callCount = new AtomicInteger();
+  private final ClientLoops loops;
 
-  /** Results complete on {@code executor}, so that checks do not delay the network threads. */
+  /** One count for the threads that are no loop, and then one for each loop. */
+  private final List<AtomicInteger> callCounts;
+
+  /**
+   * The clients are bound to {@code loops} by their indexes. Results complete on {@code executor}.
+   */
   ClientPool(
-      List<ListGuardClient> clients, CallPolicy policy, Executor executor, Runnable onRefusal) {
+      List<ListGuardClient> clients,
+      ClientLoops loops,
+      CallPolicy policy,
+      Executor executor,
+      Runnable onRefusal) {
     this.clients = clients;
+    this.loops = loops;
+    callCounts = Stream.generate(AtomicInteger::new).limit(1L + loops.getLoops().size()).toList();
     this.policy = policy;
     this.executor = executor;
     this.onRefusal = onRefusal;
   }
 
+  /** A loop takes its own clients in turn, and any other thread all clients. */
   ListGuardClient takeNextClient() {
-    return clients.get(Math.floorMod(callCount.getAndIncrement(), clients.size()));
+    int loopCount = loops.getLoops().size();
+    int loopIndex = clients.size() < loopCount ? -1 : loops.findCurrentIndex();
+    int callNumber = callCounts.get(1 + loopIndex).getAndIncrement();
+    if (loopIndex < 0) {
+      return clients.get(Math.floorMod(callNumber, clients.size()));
+    }
+    int ownCount = (clients.size() - loopIndex + loopCount - 1) / loopCount;
+    return clients.get(loopIndex + loopCount * Math.floorMod(callNumber, ownCount));
   }
 
   CallPolicy getPolicy() {

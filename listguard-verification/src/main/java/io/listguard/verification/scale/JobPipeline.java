@@ -66,7 +66,7 @@ final class JobPipeline {
                         job.acknowledgeCreate(fileIndex)
                             ? commit(job)
                             : CompletableFuture.completedFuture(null)),
-        context.getScheduler());
+        context.getClientLoops());
   }
 
   /** Deletes the temporary directory of a job that has not been committed. */
@@ -103,21 +103,27 @@ final class JobPipeline {
    * Alternate jobs are deleted file by file, or by one recursive delete in the call for their last
    * file.
    */
-  synchronized CompletableFuture<Void> deleteNextFile() {
-    int fileIndex = (int) (deleteCount % fileCount);
-    boolean recursive = deleteCount / fileCount % 2 == 0;
-    if (fileIndex == 0) {
-      if (catalog.size() < 2) {
-        context.incrementCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
-        return CompletableFuture.completedFuture(null);
+  CompletableFuture<Void> deleteNextFile() {
+    int fileIndex;
+    boolean recursive;
+    CompletableFuture<Job> retired;
+    synchronized (this) {
+      fileIndex = (int) (deleteCount % fileCount);
+      recursive = deleteCount / fileCount % 2 == 0;
+      if (fileIndex == 0) {
+        if (catalog.size() < 2) {
+          context.incrementCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
+          return CompletableFuture.completedFuture(null);
+        }
+        Job oldest = catalog.get(0);
+        catalog = catalog.subList(1, catalog.size());
+        oldest.release();
+        deletedJob = oldest.awaitRelease().thenCompose(unused -> sampleObjectKey(oldest));
       }
-      Job oldest = catalog.get(0);
-      catalog = catalog.subList(1, catalog.size());
-      oldest.release();
-      deletedJob = oldest.awaitRelease().thenCompose(unused -> sampleObjectKey(oldest));
+      deleteCount++;
+      retired = deletedJob;
     }
-    deleteCount++;
-    return deletedJob.thenCompose(
+    return retired.thenCompose(
         job ->
             (recursive
                     ? CompletableFuture.<Void>completedFuture(null)

@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,11 @@ public final class NightCommand extends ScenarioCommand {
   }
 
   @Override
+  Duration getPollInterval() {
+    return new NightlyCommand().getPollInterval();
+  }
+
+  @Override
   Optional<String> findUsageError() {
     return Optional.ofNullable(fileCount)
         .filter(count -> count < 1)
@@ -67,8 +73,12 @@ public final class NightCommand extends ScenarioCommand {
       var workload =
           new NightlyWorkload(
               context,
-              context.createClients(generator.getShare(profile.writerCount), index -> false),
-              context.createClients(generator.getShare(profile.writerCount / 3), index -> true),
+              context.createClients(
+                  generator.getShare(profile.writerCount), index -> false, profile.getCallPolicy()),
+              context.createClients(
+                  generator.getShare(profile.writerCount / 3),
+                  index -> true,
+                  profile.getCallPolicy()),
               new ImportedTables(context, 0),
               profile.getDirectorySizes());
       workload.preload(

@@ -109,6 +109,11 @@ public class NightlyCommand extends ScenarioCommand {
       description = "Finally wait until every tombstone is pruned, and check the bucket.")
   boolean awaitConverged;
 
+  @Option(
+      names = "--poll-interval",
+      description = "The time between two polls of a client thread. It counts as latency.")
+  private Duration pollInterval = Duration.ofMillis(1);
+
   @Mixin private LoadGenerator generator = new LoadGenerator();
 
   @Override
@@ -119,6 +124,11 @@ public class NightlyCommand extends ScenarioCommand {
   @Override
   Duration getDefaultLag() {
     return getProfile().lag;
+  }
+
+  @Override
+  Duration getPollInterval() {
+    return pollInterval;
   }
 
   @Override

@@ -144,7 +144,11 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
 
   private OpenLoop startLoop(double callsPerSecond, OpenLoop.Call call) {
     return new OpenLoop(
-        context, callsPerSecond, (int) (callsPerSecond * MAX_PENDING_SECONDS) + 10, call);
+        context,
+        context.getClientLoops().getLoops(),
+        callsPerSecond,
+        (int) (callsPerSecond * MAX_PENDING_SECONDS) + 10,
+        call);
   }
 
   private void addLatencyFigures(Map<String, Number> figures, double seconds) {

@@ -2,12 +2,15 @@ package io.listguard.verification.scale;
 
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
+import io.listguard.client.listing.Listing;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
@@ -23,10 +26,17 @@ final class NightlyWorkload {
   private static final double[] LISTING_SHARES = {0.4, 0.35, 0.18, 0.05, 0.02};
   private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
 
-  private static final int MAX_INLINE_CHECK_ENTRIES = 2000;
+  /** A longer check would delay the other clients of an event loop by milliseconds. */
+  private static final int MAX_INLINE_CHECK_ENTRIES = 20_000;
+
   static final int SIZE_CLASS_COUNT = FILE_SHARES.length;
 
-  private record SizeClass(int fileCount, JobPipeline jobs, ChangingDirectory changing) {}
+  private record SizeClass(
+      int fileCount,
+      String firstLatencyName,
+      String repeatedLatencyName,
+      JobPipeline jobs,
+      ChangingDirectory changing) {}
 
   final Latencies latencies = new Latencies();
   final LongAdder listedEntryCount = new LongAdder();
@@ -58,6 +68,8 @@ final class NightlyWorkload {
       sizeClasses.add(
           new SizeClass(
               size,
+              "first_listing_" + size,
+              "repeated_listing_" + size,
               new JobPipeline(context, writers, parents, latencies, size),
               new ChangingDirectory(changingPath, size)));
     }
@@ -127,21 +139,17 @@ final class NightlyWorkload {
             ? sizeClass.changing
             : sizeClass.jobs.retainPopularJob();
     ListGuardClient client = readers.takeNextClient();
+    EventLoop loop = context.getClientLoops().chooseLoop();
     client.clearListingCache(target.getPath());
-    return listOnce(client, target, "first_listing_" + sizeClass.fileCount, scheduledNanos)
+    return listOnce(client, target, sizeClass.firstLatencyName, scheduledNanos)
         .thenCompose(
-            unused -> {
+            first -> {
+              firstListingByteCount.add(first.getByteCount());
               long repeatNanos = System.nanoTime() + REPEAT_DELAY.toNanos();
-              return context
-                  .getScheduler()
-                  .sleep(REPEAT_DELAY)
+              return sleepOnLoop(loop, REPEAT_DELAY)
                   .thenCompose(
                       elapsed ->
-                          listOnce(
-                              client,
-                              target,
-                              "repeated_listing_" + sizeClass.fileCount,
-                              repeatNanos));
+                          listOnce(client, target, sizeClass.repeatedLatencyName, repeatNanos));
             })
         .thenRun(
             () -> {
@@ -150,7 +158,14 @@ final class NightlyWorkload {
             });
   }
 
-  private CompletableFuture<Void> listOnce(
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  private static CompletableFuture<Void> sleepOnLoop(EventLoop loop, Duration delay) {
+    var elapsed = new CompletableFuture<Void>();
+    loop.schedule(() -> elapsed.complete(null), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return elapsed;
+  }
+
+  private CompletableFuture<Listing> listOnce(
       ListGuardClient client, ListingTarget target, String latencyName, long scheduledNanos) {
     LongPredicate isExpectedDigest = target.startListing();
     return client
@@ -160,13 +175,12 @@ final class NightlyWorkload {
                 listing.getEntryCount() <= MAX_INLINE_CHECK_ENTRIES
                     ? CompletableFuture.completedFuture(listing)
                     : CompletableFuture.supplyAsync(() -> listing, context.getScheduler()))
-        .thenAccept(
+        .thenApply(
             listing -> {
               target.checkListing(isExpectedDigest, listing);
               latencies.recordSince(latencyName, scheduledNanos);
               listedEntryCount.add(listing.getEntryCount());
-              firstListingByteCount.add(
-                  latencyName.startsWith("first") ? listing.getByteCount() : 0);
+              return listing;
             });
   }
 

@@ -1,10 +1,16 @@
 package io.listguard.verification.scale;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -28,62 +34,126 @@ final class OpenLoop {
   }
 
   /** A wake-up costs more than a call. The late start counts toward the call's latency. */
-  private static final long MIN_PARK_NANOS = 1_000_000;
+  private static final long OWN_THREAD_MIN_DELAY_NANOS = 1_000_000;
 
-  private static final long MAX_PARK_NANOS = 50_000_000;
+  private static final long MAX_DELAY_NANOS = 50_000_000;
 
   private final ScenarioContext context;
   private final int callerCount;
   private final Semaphore idleCallers;
   private final Histogram latencyMicros = new ConcurrentHistogram(3);
   private final long startNanos = System.nanoTime();
-  private final CompletableFuture<Long> droppedCount;
+  private final long minDelayNanos;
+  private final Call call;
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final LongAdder droppedCount = new LongAdder();
+  private final List<Arrivals> streams = new ArrayList<>();
   private volatile boolean stopped;
 
-  /** Starts the load. {@code call} receives consecutive numbers from 0. */
+  /** Starts the load on a thread of its own. {@code call} receives consecutive numbers from 0. */
   OpenLoop(
       ScenarioContext context,
       double callsPerSecond,
       int callerCount,
       IntFunction<CompletableFuture<Void>> call) {
-    this(context, callsPerSecond, callerCount, (number, scheduledNanos) -> call.apply(number));
+    this(
+        context,
+        List.of(createThread()),
+        OWN_THREAD_MIN_DELAY_NANOS,
+        callsPerSecond,
+        callerCount,
+        (number, scheduledNanos) -> call.apply(number));
   }
 
-  OpenLoop(ScenarioContext context, double callsPerSecond, int callerCount, Call call) {
+  /** Each thread starts an equal share of the calls. A sum of Poisson processes is one itself. */
+  OpenLoop(
+      ScenarioContext context,
+      List<? extends ScheduledExecutorService> threads,
+      double callsPerSecond,
+      int callerCount,
+      Call call) {
+    this(context, threads, /* minDelayNanos= */ 0, callsPerSecond, callerCount, call);
+  }
+
+  private OpenLoop(
+      ScenarioContext context,
+      List<? extends ScheduledExecutorService> threads,
+      long minDelayNanos,
+      double callsPerSecond,
+      int callerCount,
+      Call call) {
     this.context = context;
+    this.minDelayNanos = minDelayNanos;
     this.callerCount = callerCount;
+    this.call = call;
     idleCallers = new Semaphore(callerCount);
-    droppedCount =
-        CompletableFuture.supplyAsync(
-            () -> generateArrivals(callsPerSecond, call),
-            task -> new Thread(task, "open-loop").start());
+    for (ScheduledExecutorService thread : threads) {
+      var stream = new Arrivals(thread, callsPerSecond / threads.size());
+      if (!streams.isEmpty()) {
+        stream.drawNextArrival(); // One call starts at once.
+      }
+      streams.add(stream);
+      thread.execute(stream);
+    }
   }
 
-  private long generateArrivals(double callsPerSecond, Call call) {
-    long arrivalCount = 0;
-    int callCount = 0;
-    long nextNanos = startNanos;
-    while (!stopped && context.isRunning()) {
-      long scheduledNanos = nextNanos;
-      long delayNanos = scheduledNanos - System.nanoTime();
-      if (delayNanos > 0) {
-        LockSupport.parkNanos(Math.max(MIN_PARK_NANOS, Math.min(delayNanos, MAX_PARK_NANOS)));
-        continue;
-      }
-      arrivalCount++;
+  /** The thread ends when it is idle. */
+  private static ScheduledExecutorService createThread() {
+    var executor = new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "open-loop"));
+    executor.setKeepAliveTime(1, TimeUnit.SECONDS);
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  /** The arrivals of one thread. */
+  private final class Arrivals implements Runnable {
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final ScheduledExecutorService thread;
+    private final double callsPerSecond;
+    private long nextNanos = startNanos;
+
+    Arrivals(ScheduledExecutorService thread, double callsPerSecond) {
+      this.thread = thread;
+      this.callsPerSecond = callsPerSecond;
+    }
+
+    void drawNextArrival() {
       nextNanos += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / callsPerSecond);
-      if (idleCallers.tryAcquire()) {
-        context.startCall(
-            number ->
-                call.start(number, scheduledNanos)
-                    .thenRun(
-                        () ->
-                            latencyMicros.recordValue((System.nanoTime() - scheduledNanos) / 1000)),
-            callCount++,
-            idleCallers);
+    }
+
+    /** Starts the calls that were due on entry, so that the thread's other work goes on. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+    public void run() {
+      long nowNanos = System.nanoTime();
+      for (; nextNanos - nowNanos <= 0 && isRunning(); drawNextArrival()) {
+        startCall(nextNanos);
+      }
+      if (isRunning()) {
+        long delayNanos = Math.max(minDelayNanos, Math.min(nextNanos - nowNanos, MAX_DELAY_NANOS));
+        thread.schedule(this, nowNanos + delayNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } else {
+        ended.complete(null);
       }
     }
-    return arrivalCount - callCount;
+  }
+
+  private boolean isRunning() {
+    return !stopped && context.isRunning();
+  }
+
+  private void startCall(long scheduledNanos) {
+    if (!idleCallers.tryAcquire()) {
+      droppedCount.increment();
+      return;
+    }
+    context.startCall(
+        number ->
+            call.start(number, scheduledNanos)
+                .thenRun(
+                    () -> latencyMicros.recordValue((System.nanoTime() - scheduledNanos) / 1000)),
+        callCount.getAndIncrement(),
+        idleCallers);
   }
 
   long getCompletedCount() {
@@ -98,11 +168,11 @@ final class OpenLoop {
   @CanIgnoreReturnValue
   Result stop() {
     stopped = true;
-    long finalDroppedCount = droppedCount.join();
+    streams.forEach(stream -> stream.ended.join());
     context.acquirePermits(idleCallers, callerCount);
     return new Result(
         latencyMicros,
-        finalDroppedCount,
+        droppedCount.sum(),
         latencyMicros.getTotalCount() * 1e9 / (System.nanoTime() - startNanos));
   }
 }

@@ -91,6 +91,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return settings.keySet().stream().anyMatch(key -> !key.startsWith("simulator."));
   }
 
+  /** Returns how long the clients' event loops sleep between polls. It adds to each latency. */
+  Duration getPollInterval() {
+    return Duration.ZERO;
+  }
+
   Duration getDefaultLag() {
     return Duration.ofSeconds(1);
   }
@@ -179,7 +184,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     Duration timeout = selectValue(waitTimeout, getDefaultTimeout(), Duration.ofMinutes(30));
     PrintWriter progress = command.commandLine().getErr();
     try (var context =
-        new ScenarioContext(cluster, peerProxy, getGenerator(), getLag(), timeout, progress)) {
+        new ScenarioContext(
+            cluster, peerProxy, getGenerator(), getLag(), timeout, getPollInterval(), progress)) {
       Optional<Violation> violation = findViolation(context);
       if (violation.isPresent()) {
         context.logProgress("VIOLATION " + violation.get());

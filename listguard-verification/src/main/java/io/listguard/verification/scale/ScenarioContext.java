@@ -47,6 +47,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -80,6 +81,7 @@ final class ScenarioContext implements Closeable {
   private final Map<String, String> environment;
   private final ClusterInspector inspector;
   private final @Nullable SimulatorControl simulator;
+  private final ClientLoops clientLoops;
   private final Duration maxLag;
   private final Duration waitTimeout;
   private final PrintWriter progress;
@@ -91,6 +93,7 @@ final class ScenarioContext implements Closeable {
       LoadGenerator generator,
       Duration maxLag,
       Duration waitTimeout,
+      Duration pollInterval,
       PrintWriter progress)
       throws IOException {
     this.cluster = cluster;
@@ -103,7 +106,9 @@ final class ScenarioContext implements Closeable {
     environment = cluster == null ? generator.environment : cluster.getEnvironment();
     inspector = new ClusterInspector(environment);
     simulator = cluster == null ? null : cluster.connectSimulator();
+    clientLoops = new ClientLoops(environment, pollInterval);
     resources.register(scheduler::close);
+    resources.register(clientLoops::close);
     resources.register(inspector::close);
     if (simulator != null) {
       resources.register(simulator::close);
@@ -120,6 +125,10 @@ final class ScenarioContext implements Closeable {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  ClientLoops getClientLoops() {
+    return clientLoops;
   }
 
   List<ClusterProcess> getProcesses() {
@@ -212,18 +221,29 @@ final class ScenarioContext implements Closeable {
     return createClients(clientCount, index -> index % 10 == 0);
   }
 
+  /** Results complete on the scheduler, so that long checks do not delay the event loops. */
   ClientPool createClients(int clientCount, IntPredicate cachesListings) {
-    return createClients(clientCount, cachesListings, ClientPool.CallPolicy.RETRYING);
+    return createClients(clientCount, cachesListings, ClientPool.CallPolicy.RETRYING, scheduler);
   }
 
+  /** Results complete on the clients' event loops. */
   ClientPool createClients(
       int clientCount, IntPredicate cachesListings, ClientPool.CallPolicy policy) {
+    return createClients(clientCount, cachesListings, policy, Runnable::run);
+  }
+
+  private ClientPool createClients(
+      int clientCount,
+      IntPredicate cachesListings,
+      ClientPool.CallPolicy policy,
+      Executor executor) {
     List<ListGuardClient> clients = new ArrayList<>();
     List<String> endpoints =
         new ArrayList<>(
             Splitter.on(',').splitToList(environment.getOrDefault("LISTGUARD_ENDPOINTS", "")));
     for (int i = 0; i < clientCount; i++) {
-      ClientBuilder builder = createClientBuilder().timeout(policy.timeout());
+      ClientBuilder builder =
+          clientLoops.bindClient(createClientBuilder(), i).timeout(policy.timeout());
       if (clientCount > 1000) {
         // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
         Collections.rotate(endpoints, 1);
@@ -232,7 +252,12 @@ final class ScenarioContext implements Closeable {
       clients.add((cachesListings.test(i) ? builder : builder.listingCacheSize(0)).build());
     }
     var pool =
-        new ClientPool(clients, policy, scheduler, () -> incrementCount("retryable_refusal_count"));
+        new ClientPool(
+            clients,
+            clientLoops,
+            policy,
+            executor,
+            () -> incrementCount("retryable_refusal_count"));
     resources.register(pool);
     // Opens the connections, so that no measured call includes a handshake.
     runCalls(clientCount, 64, unused -> pool.call(client -> client.existsAsync("/")));
