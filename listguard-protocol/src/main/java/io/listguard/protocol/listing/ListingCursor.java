@@ -16,7 +16,12 @@ public final class ListingCursor {
   private final TextColumn.Decoder key = new TextColumn.Decoder();
   private final TextColumn.Decoder etag = new TextColumn.Decoder();
   private @Nullable ListingBlock block;
-  private int index;
+
+  /** The current entry is number {@code position} of the decoded entries from {@code runStart}. */
+  private int runStart;
+
+  private int runLength;
+  private int position;
 
   public ListingCursor(List<ListingBlock> blocks) {
     this.blocks = blocks.iterator();
@@ -24,19 +29,26 @@ public final class ListingCursor {
 
   /** Moves to the next entry, or returns false after the last one. */
   public boolean advance() {
-    ListingBlock current = block;
-    if (current == null || ++index == current.entryCount) {
-      current = blocks.hasNext() ? blocks.next() : null;
-      block = current;
-      index = 0;
-      if (current == null) {
+    return ++position < runLength || decodeNextRun();
+  }
+
+  private boolean decodeNextRun() {
+    position = 0;
+    runStart += runLength;
+    runLength = 0;
+    if (block == null || runStart == block.entryCount) {
+      block = blocks.hasNext() ? blocks.next() : null;
+      runStart = 0;
+      if (block == null) {
         return false;
       }
     }
-    key.decodeText(current.keys, index);
-    if (current.etags != null) {
-      etag.decodeText(current.etags, index);
+    runLength = block.keys.measureRun(runStart, TextColumn.Decoder.MAX_RUN_LENGTH);
+    if (block.etags != null) {
+      runLength = block.etags.measureRun(runStart, runLength);
+      etag.decodeRun(block.etags, runStart, runLength);
     }
+    key.decodeRun(block.keys, runStart, runLength);
     return true;
   }
 
@@ -45,7 +57,7 @@ public final class ListingCursor {
    * must not change it, and {@link #advance} overwrites or replaces it.
    */
   public byte[] getNameBytes() {
-    return key.text;
+    return key.texts[position];
   }
 
   public int getNameLength() {
@@ -54,29 +66,29 @@ public final class ListingCursor {
 
   /** Returns {@link ListingEntry#name} as a new string. */
   public String getName() {
-    return new String(key.text, 0, getNameLength(), UTF_8);
+    return new String(getNameBytes(), 0, getNameLength(), UTF_8);
   }
 
   public boolean isDirectory() {
-    return key.text[key.length - 1] == '/';
+    return getNameBytes()[key.length - 1] == '/';
   }
 
   public long getLength() {
-    return getBlock().lengths.getValue(index);
+    return getBlock().lengths.getValue(runStart + position);
   }
 
   public long getModificationTimeMillis() {
-    return getBlock().modificationTimes.getValue(index);
+    return getBlock().modificationTimes.getValue(runStart + position);
   }
 
   /** Returns {@link ListingEntry#etag} as a new string. */
   public String getEtag() {
-    return getBlock().etags == null ? "" : new String(etag.text, 0, etag.length, UTF_8);
+    return getBlock().etags == null ? "" : new String(etag.texts[position], 0, etag.length, UTF_8);
   }
 
   /** Compares the current entry's key with {@code other}, in listing order. */
   public int compareKeyTo(byte[] other) {
-    return Arrays.compareUnsigned(key.text, 0, key.length, other, 0, other.length);
+    return Arrays.compareUnsigned(getNameBytes(), 0, key.length, other, 0, other.length);
   }
 
   /** Returns whether {@code other} equals the current entry in every column of this block. */
@@ -85,7 +97,7 @@ public final class ListingCursor {
         && getLength() == other.length()
         && getModificationTimeMillis() == other.modificationTimeMillis()
         && (getBlock().etags == null
-            || Arrays.equals(etag.text, 0, etag.length, other.etag(), 0, other.etag().length));
+            || Arrays.equals(etag.texts[position], 0, etag.length, other.etag(), 0, other.etag().length));
   }
 
   public ListingEntry toEntry() {
@@ -95,10 +107,10 @@ public final class ListingCursor {
 
   public BlockEntry toBlockEntry() {
     return new BlockEntry(
-        Arrays.copyOf(key.text, key.length),
+        Arrays.copyOf(getNameBytes(), key.length),
         getLength(),
         getModificationTimeMillis(),
-        Arrays.copyOf(etag.text, etag.length));
+        getBlock().etags == null ? new byte[0] : Arrays.copyOf(etag.texts[position], etag.length));
   }
 
   private ListingBlock getBlock() {

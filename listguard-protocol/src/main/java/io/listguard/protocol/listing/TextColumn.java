@@ -49,6 +49,17 @@ final class TextColumn {
     return templates[templates.length == 1 ? 0 : (int) templateIndexes.getValue(index)];
   }
 
+  /** Returns how many texts from {@code start} on, up to {@code maxLength}, share a template. */
+  int measureRun(int start, int maxLength) {
+    int maxEnd = Math.min(count, start + maxLength);
+    TextTemplate template = getTemplate(start);
+    int end = templates.length == 1 ? maxEnd : start + 1;
+    while (end < maxEnd && getTemplate(end) == template) {
+      end++;
+    }
+    return end - start;
+  }
+
   boolean hasEmptyTemplate() {
     for (TextTemplate template : templates) {
       if (template.pattern.length == 0) {
@@ -105,44 +116,28 @@ final class TextColumn {
    * (journal/066-listing-roofline.md).
    */
   static final class Decoder {
-    private static final int MAX_RUN_LENGTH = 32;
+    static final int MAX_RUN_LENGTH = 32;
     private static final TextTemplate EMPTY = new TextTemplate(new byte[0]);
 
-    byte[] text = EMPTY.pattern;
+    /** The texts of the last run, each in the first {@code length} bytes of its buffer. */
+    byte[][] texts = {};
+
     int length;
-    private byte[][] buffers = {};
     private TextTemplate template = EMPTY;
 
-    /** This many of {@code buffers} hold the pattern of {@code template}. */
+    /** This many of {@code texts} hold the pattern of {@code template}. */
     private int patternCount;
 
-    private int runStart;
-    private int runEnd;
     private int fieldOffset;
 
-    /** Decodes one text. A column's indexes must be passed in order, starting at 0. */
-    void decodeText(TextColumn column, int index) {
-      if (index == runEnd || index == 0) {
-        decodeRun(column, index);
-      }
-      text = buffers[index - runStart];
-    }
-
-    /** Decodes the texts from {@code start} on that have the same template. */
-    private void decodeRun(TextColumn column, int start) {
-      TextTemplate next = column.getTemplate(start);
-      int maxEnd = Math.min(column.count, start + MAX_RUN_LENGTH);
-      runStart = start;
-      runEnd = column.templates.length == 1 ? maxEnd : start + 1;
-      while (runEnd < maxEnd && column.getTemplate(runEnd) == next) {
-        runEnd++;
-      }
+    /** Decodes texts that share a template. A column's runs must be passed in order, from 0. */
+    void decodeRun(TextColumn column, int start, int count) {
       if (start == 0) {
         fieldOffset = column.fieldsOffset;
       }
-      int count = runEnd - start;
+      TextTemplate next = column.getTemplate(start);
       copyPattern(next, count);
-      next.decodeFields(column.bytes, fieldOffset, buffers, count);
+      next.decodeFields(column.bytes, fieldOffset, texts, count);
       fieldOffset += count * next.fieldCount;
     }
 
@@ -152,15 +147,15 @@ final class TextColumn {
         length = next.pattern.length;
         patternCount = 0;
       }
-      if (buffers.length == 0) {
-        buffers = new byte[MAX_RUN_LENGTH][];
-        Arrays.fill(buffers, EMPTY.pattern);
+      if (texts.length == 0) {
+        texts = new byte[MAX_RUN_LENGTH][];
+        Arrays.fill(texts, EMPTY.pattern);
       }
       for (; patternCount < count; patternCount++) {
-        if (buffers[patternCount].length < length) {
-          buffers[patternCount] = next.pattern.clone();
+        if (texts[patternCount].length < length) {
+          texts[patternCount] = next.pattern.clone();
         } else {
-          System.arraycopy(next.pattern, 0, buffers[patternCount], 0, length);
+          System.arraycopy(next.pattern, 0, texts[patternCount], 0, length);
         }
       }
     }

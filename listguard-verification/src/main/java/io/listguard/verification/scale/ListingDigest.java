@@ -13,6 +13,9 @@ import java.nio.charset.StandardCharsets;
 final class ListingDigest {
   static final long DIRECTORY_LENGTH = -1;
 
+  /** The compiler unrolls a loop of constant length. Spark's and Trino's names are longer. */
+  private static final int UNROLLED_BYTES = 56;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -44,7 +47,13 @@ final class ListingDigest {
       }
     } else {
       int lastOffset = nameLength - Long.BYTES;
-      for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+      int offset = 0;
+      if (lastOffset >= UNROLLED_BYTES) {
+        for (; offset < UNROLLED_BYTES; offset += Long.BYTES) {
+          hash = addWord(hash, (long) WORDS.get(name, offset));
+        }
+      }
+      for (; offset < lastOffset; offset += Long.BYTES) {
         hash = addWord(hash, (long) WORDS.get(name, offset));
       }
       hash = addWord(hash, (long) WORDS.get(name, lastOffset));
