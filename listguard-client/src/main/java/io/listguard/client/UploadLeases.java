@@ -88,7 +88,7 @@ final class UploadLeases {
 
   private void scheduleRenewal(UploadLease lease, CompletableFuture<?> upload) {
     Scheduler.Timer timer =
-        scheduler.schedule(
+        scheduler.scheduleTimeout(
             getRenewalInterval(lease),
             () -> {
               if (!sender.isClosed()) {

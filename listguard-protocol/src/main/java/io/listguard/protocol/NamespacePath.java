@@ -1,12 +1,12 @@
 package io.listguard.protocol;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import io.listguard.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A valid absolute path. Names are compared exactly, without case folding or Unicode normalization.
@@ -24,9 +24,10 @@ public final class NamespacePath {
   /** Above {@link #MAX_KEY_BYTES}, because a directory rename can lengthen the paths under it. */
   public static final int MAX_PATH_CHARS = 8192;
 
-  private static final Splitter SPLITTER = Splitter.on('/').omitEmptyStrings();
-
   private final ImmutableList<String> names;
+
+  /** Computed on first use. Racing threads store equal strings. */
+  private @Nullable String text;
 
   private NamespacePath(ImmutableList<String> names) {
     this.names = names;
@@ -40,11 +41,23 @@ public final class NamespacePath {
     if (path.length() > MAX_PATH_CHARS) {
       throw createError(path, "it is longer than " + MAX_PATH_CHARS + " characters");
     }
-    ImmutableList<String> names = ImmutableList.copyOf(SPLITTER.split(path));
-    for (int i = 0; i < names.size(); i++) {
-      checkName(path, names.get(i), i);
+    ImmutableList.Builder<String> names = ImmutableList.builderWithExpectedSize(8);
+    int depth = 0;
+    boolean isCanonical = true;
+    for (int start = 1, end; start <= path.length(); start = end + 1) {
+      end = path.indexOf('/', start);
+      end = end < 0 ? path.length() : end;
+      if (end == start) {
+        isCanonical = false;
+      } else {
+        String name = path.substring(start, end);
+        checkName(path, name, depth++);
+        names.add(name);
+      }
     }
-    return new NamespacePath(names);
+    var parsed = new NamespacePath(names.build());
+    parsed.text = isCanonical ? path : null;
+    return parsed;
   }
 
   /** Returns the hash that selects the shard of {@code name}. It is part of the disk format. */
@@ -58,7 +71,7 @@ public final class NamespacePath {
         && !name.equals(".")
         && !name.equals("..")
         && hasValidCharacters(name)
-        && Utf8.encodedLength(name) <= MAX_KEY_BYTES;
+        && (name.length() <= MAX_KEY_BYTES / 3 || Utf8.encodedLength(name) <= MAX_KEY_BYTES);
   }
 
   private static boolean hasValidCharacters(String name) {
@@ -143,7 +156,7 @@ public final class NamespacePath {
 
   /** Returns the natural key of a file at this path, such as {@code a/b}. */
   public String toKey() {
-    return String.join("/", names);
+    return toString().substring(1);
   }
 
   /** Returns the key prefix of a directory at this path: {@code a/b/}, or empty for the root. */
@@ -163,6 +176,11 @@ public final class NamespacePath {
 
   @Override
   public String toString() {
-    return "/" + toKey();
+    String result = text;
+    if (result == null) {
+      result = "/" + String.join("/", names);
+      text = result;
+    }
+    return result;
   }
 }
