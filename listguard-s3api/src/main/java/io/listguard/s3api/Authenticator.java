@@ -2,6 +2,7 @@ package io.listguard.s3api;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import io.listguard.common.LastResultCache;
 import io.listguard.objectstore.s3.SignatureV4;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -24,6 +25,10 @@ final class Authenticator {
 
   private final String accessKey;
   private final SignatureV4 signer;
+  private final LastResultCache<String, Instant> headerTimes =
+      new LastResultCache<>(Authenticator::parseTime);
+  private final LastResultCache<String, Instant> queryTimes =
+      new LastResultCache<>(Authenticator::parseTime);
 
   Authenticator(String accessKey, String secretKey) {
     this.accessKey = accessKey;
@@ -65,7 +70,7 @@ final class Authenticator {
     String expected = signer.computeSignature(SignatureV4.ALGORITHM, time, scope, requestHash);
     checkSignature(expected, field.apply("Signature"));
 
-    Duration age = Duration.between(SignatureV4.TIME_FORMAT.parse(time, Instant::from), now);
+    Duration age = Duration.between((presigned ? queryTimes : headerTimes).get(time), now);
     if (presigned
         && age.compareTo(
                 Duration.ofSeconds(
@@ -79,6 +84,10 @@ final class Authenticator {
           "The request time " + time + " is too far from " + now);
     }
     return new Seed(signer, time, scope, expected);
+  }
+
+  private static Instant parseTime(String text) {
+    return SignatureV4.TIME_FORMAT.parse(text, Instant::from);
   }
 
   private static SortedMap<String, String> getSignedHeaders(RequestHead request, String names) {

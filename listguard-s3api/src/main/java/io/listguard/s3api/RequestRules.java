@@ -40,10 +40,6 @@ import java.util.regex.Pattern;
  * input is added together with the code that honors it, or with the reason why it has no effect.
  */
 final class RequestRules {
-  /** The headers that are refused unless the table has them. Others, like Referer, are ignored. */
-  private static final Pattern SIGNIFICANT_HEADER =
-      Pattern.compile("x-amz-.*|if-.*|range|content-range");
-
   /** Splits a list of names: {@code header}, {@code ?parameter} or {@code /Root/Element}. */
   private static final Splitter NAME_SPLITTER = Splitter.on(' ');
 
@@ -181,10 +177,18 @@ final class RequestRules {
       String name = Ascii.toLowerCase(header.getKey());
       if (name.startsWith(ObjectMetadata.METADATA_PREFIX)) {
         checkInput(operation, ObjectMetadata.METADATA_PREFIX, header.getValue());
-      } else if (SIGNIFICANT_HEADER.matcher(name).matches()) {
+      } else if (isSignificantHeader(name)) {
         checkInput(operation, name, String.join(",", request.headers().getAll(name)));
       }
     }
+  }
+
+  /** These headers are refused unless the table has them. Others, like Referer, are ignored. */
+  private static boolean isSignificantHeader(String name) {
+    return name.startsWith("x-amz-")
+        || name.startsWith("if-")
+        || name.equals("range")
+        || name.equals("content-range");
   }
 
   static void checkDocument(S3Operation operation, XmlElement root) {
@@ -203,7 +207,7 @@ final class RequestRules {
       // The value is not shown, because it may be an encryption key.
       throw new S3Exception(Code.NOT_IMPLEMENTED, operation + " does not support " + name);
     }
-    if (!rule.values().matcher(value).matches()) {
+    if (!rule.equals(ANY) && !rule.values().matcher(value).matches()) {
       throw new S3Exception(
           rule.refusal(),
           "%s does not support the value '%s' of %s; it must match '%s'"

@@ -1,6 +1,7 @@
 package io.listguard.s3api;
 
 import io.listguard.common.Futures;
+import io.listguard.common.LastResultCache;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Deque;
@@ -36,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class S3Connection extends ChannelInboundHandlerAdapter {
+  private static final LastResultCache<Long, String> DATES =
+      new LastResultCache<>(
+          second -> DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
+
   private final Channel channel;
   private final S3Backend backend;
   private final Authenticator authenticator;
@@ -189,7 +195,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private void sendResponse(S3Response response) {
     response
         .headers
-        .set("date", DateFormatter.format(Date.from(backend.getTime())))
+        .set("date", DATES.get(backend.getTime().getEpochSecond()))
         .set("content-length", response.range.length());
     var head =
         new DefaultHttpResponse(

@@ -41,9 +41,9 @@ final class RequestSigner {
     request.addHeader("host", config.endpoint().getRawAuthority());
     String path = encodePath(request.key);
     if (request.deadline == null) {
-      signInHeader(request, path, SignatureV4.TIME_FORMAT.format(now));
+      signInHeader(request, path, signer.formatTime(now));
     } else {
-      signInQuery(request, path, SignatureV4.TIME_FORMAT.format(request.deadline.minus(VALIDITY)));
+      signInQuery(request, path, signer.formatTime(request.deadline.minus(VALIDITY)));
     }
     var encoded =
         new DefaultFullHttpRequest(

@@ -8,11 +8,12 @@ import com.google.common.escape.Escaper;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.PercentEscaper;
+import io.listguard.common.LastResultCache;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.SortedMap;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /** The computations of AWS Signature Version 4 that signing and verifying share. */
 public final class SignatureV4 {
@@ -24,13 +25,24 @@ public final class SignatureV4 {
 
   private static final Escaper QUERY_ESCAPER = new PercentEscaper("-._~", false);
 
-  private record SigningKey(String scope, HashFunction hmac) {}
-
-  private final String secretKey;
-  private volatile @Nullable SigningKey cachedKey;
+  private final LastResultCache<String, HashFunction> signingKeys;
+  private final LastResultCache<Long, String> formattedTimes =
+      new LastResultCache<>(second -> TIME_FORMAT.format(Instant.ofEpochSecond(second)));
 
   public SignatureV4(String secretKey) {
-    this.secretKey = secretKey;
+    signingKeys = new LastResultCache<>(scope -> deriveSigningKey(secretKey, scope));
+  }
+
+  private static HashFunction deriveSigningKey(String secretKey, String scope) {
+    HashFunction hmac = Hashing.hmacSha256(("AWS4" + secretKey).getBytes(UTF_8));
+    for (String component : scope.split("/", -1)) {
+      hmac = Hashing.hmacSha256(hmac.hashString(component, UTF_8).asBytes());
+    }
+    return hmac;
+  }
+
+  String formatTime(Instant time) {
+    return formattedTimes.get(time.getEpochSecond());
   }
 
   public static String encodeQuery(SortedMap<String, String> parameters) {
@@ -50,27 +62,31 @@ public final class SignatureV4 {
       SortedMap<String, String> parameters,
       SortedMap<String, String> headers,
       String payloadHash) {
-    var canonical =
-        new StringJoiner("\n").add(method).add(encodedPath).add(encodeQuery(parameters));
+    var canonical = new StringBuilder(512);
+    canonical.append(method).append('\n').append(encodedPath).append('\n');
+    canonical.append(encodeQuery(parameters)).append('\n');
     headers.forEach(
         (name, value) ->
-            canonical.add(name + ":" + CharMatcher.is(' ').trimAndCollapseFrom(value, ' ')));
-    canonical.add("").add(String.join(";", headers.keySet())).add(payloadHash);
+            canonical
+                .append(name)
+                .append(':')
+                .append(
+                    value.indexOf(' ') < 0
+                        ? value
+                        : CharMatcher.is(' ').trimAndCollapseFrom(value, ' '))
+                .append('\n'));
+    canonical
+        .append('\n')
+        .append(String.join(";", headers.keySet()))
+        .append('\n')
+        .append(payloadHash);
     return Hashing.sha256().hashString(canonical.toString(), ISO_8859_1).toString();
   }
 
   /** Signs {@code content} with the key of {@code scope}, which is DATE/REGION/s3/aws4_request. */
   public String computeSignature(String algorithm, String time, String scope, String content) {
-    SigningKey key = cachedKey;
-    if (key == null || !key.scope.equals(scope)) {
-      HashFunction hmac = Hashing.hmacSha256(("AWS4" + secretKey).getBytes(UTF_8));
-      for (String component : scope.split("/", -1)) {
-        hmac = Hashing.hmacSha256(hmac.hashString(component, UTF_8).asBytes());
-      }
-      key = new SigningKey(scope, hmac);
-      cachedKey = key;
-    }
-    return key.hmac
+    return signingKeys
+        .get(scope)
         .hashString(String.join("\n", algorithm, time, scope, content), UTF_8)
         .toString();
   }

@@ -11,15 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /** An element of a response. Malformed or incomplete XML raises IllegalArgumentException. */
 public record XmlElement(String name, String text, List<XmlElement> children) {
+  static final int MAX_DEPTH = 16;
+
   public static XmlElement parseDocument(byte[] document) {
     // S3 pads a slow response with white space, which may precede the XML declaration.
     int start = 0;
     while (start < document.length && Character.isWhitespace(document[start])) {
       start++;
     }
+    XmlElement root = PlainXmlParser.tryParse(document, start);
+    return root != null ? root : parseWithJdk(document, start);
+  }
+
+  static XmlElement parseWithJdk(byte[] document, int start) {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-    factory.setProperty("jdk.xml.maxElementDepth", 16);
+    factory.setProperty("jdk.xml.maxElementDepth", MAX_DEPTH);
     try {
       XMLStreamReader reader =
           factory.createXMLStreamReader(new ByteArrayInputStream(document, start, document.length));
