@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -38,9 +39,11 @@ final class DiskStorage implements ShardStorage {
   private final RocksDB database;
   private final Path chunkDirectory;
   private final WriteOptions writeOptions;
-  private final HistoryWriter writer = new HistoryWriter(this::writeHistories);
+  private final HistoryWriter writer;
 
-  DiskStorage(Path directory) throws IOException {
+  /** {@code batchStarter} decides when a batch of writes starts. */
+  DiskStorage(Path directory, Executor batchStarter) throws IOException {
+    writer = new HistoryWriter(this::writeHistories, batchStarter);
     chunkDirectory = Files.createDirectories(directory.resolve("chunks"));
     // In the default temporary directory, each killed process would leave a copy of the library.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());

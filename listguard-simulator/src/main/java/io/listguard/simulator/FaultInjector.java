@@ -12,17 +12,26 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Counts the requests of one process, and applies latency, throttling and request faults. */
 final class FaultInjector {
   private final Scheduler scheduler;
+  private final Function<Duration, CompletableFuture<Void>> sleep;
   private final Map<S3Operation, LongAdder> requestCounts = new ConcurrentSkipListMap<>();
   private final Map<String, Integer> prefixCounts = new HashMap<>();
   private long prefixCountSecond;
   private volatile Behavior behavior;
 
   FaultInjector(Scheduler scheduler, Settings settings) {
+    this(scheduler, scheduler::sleep, settings);
+  }
+
+  /** {@code sleep} delays the responses. */
+  FaultInjector(
+      Scheduler scheduler, Function<Duration, CompletableFuture<Void>> sleep, Settings settings) {
+    this.sleep = sleep;
     this.scheduler = scheduler;
     this.behavior = Behavior.parse(settings);
   }
@@ -50,8 +59,8 @@ final class FaultInjector {
     long meanNanos = current.latency().toNanos();
     return meanNanos == 0
         ? result
-        : scheduler
-            .sleep(Duration.ofNanos(meanNanos / 2 + scheduler.getRandom().nextLong(meanNanos)))
+        : sleep
+            .apply(Duration.ofNanos(meanNanos / 2 + scheduler.getRandom().nextLong(meanNanos)))
             .thenCompose(unused -> result);
   }
 

@@ -26,10 +26,12 @@ final class HistoryWriter {
       Executors.newSingleThreadExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("history-writer").build());
   private final Consumer<Map<ByteString, KeyHistory>> database;
+  private final Executor batchStarter;
   private Batch open = new Batch();
   private Batch inFlight = new Batch(Map.of(), CompletableFuture.completedFuture(null));
 
-  HistoryWriter(Consumer<Map<ByteString, KeyHistory>> database) {
+  HistoryWriter(Consumer<Map<ByteString, KeyHistory>> database, Executor batchStarter) {
+    this.batchStarter = batchStarter;
     this.database = database;
   }
 
@@ -45,7 +47,7 @@ final class HistoryWriter {
       open.histories.put(key, history);
     }
     if (first) {
-      executor.execute(this::writeBatch);
+      batchStarter.execute(() -> executor.execute(this::writeBatch));
     }
   }
 

@@ -54,13 +54,23 @@ public final class Simulator {
     int threadCount = settings.get(SimulatorSettings.THREAD_COUNT);
     scheduler = new SystemScheduler("simulator", (threadCount + 1) / 2);
     shardExecutor = new SystemScheduler("shard", threadCount);
-    eventLoops = new EventLoops("network", threadCount);
+    eventLoops =
+        new EventLoops("network", threadCount, settings.get(SimulatorSettings.POLL_INTERVAL));
     shardIndex = settings.get(SimulatorSettings.SHARD_INDEX);
-    faults = new FaultInjector(scheduler, settings);
+    faults = new FaultInjector(scheduler, eventLoops::sleep, settings);
     peers = SimulatorControl.connect(settings, eventLoops);
     router = new ShardRouter(settings.get(SimulatorSettings.PEERS).size(), this::route);
-    storage = new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY));
+    storage = new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY), this::runAfterPoll);
     shard = new Shard(shardIndex, router, storage, scheduler, faults);
+  }
+
+  /** On a network thread, lets the other requests of the same poll go first. */
+  private void runAfterPoll(Runnable task) {
+    if (eventLoops.findCurrentIndex() >= 0) {
+      eventLoops.chooseLoop().execute(task);
+    } else {
+      task.run();
+    }
   }
 
   void start() throws IOException {

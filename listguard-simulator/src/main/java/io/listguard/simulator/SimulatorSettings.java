@@ -29,6 +29,17 @@ public final class SimulatorSettings {
           1,
           256,
           "The number of network threads and of listing threads. Half as many run batch deletes.");
+
+  /**
+   * Under a steady load, batches take less CPU (journal/232-store-and-client-cost.md). It is off
+   * because it would slow down a caller that waits for each response.
+   */
+  public static final Setting<Duration> POLL_INTERVAL =
+      Setting.ofDuration(
+          "simulator.poll-interval",
+          "0s",
+          "How long a network thread collects requests before it serves them. It saves CPU under a steady load.");
+
   public static final Setting<Path> DATA_DIRECTORY =
       Setting.ofPath("simulator.data-directory", "data", "Holds the objects and `requests.log`.");
   public static final Setting<Boolean> LOG_REQUESTS =
@@ -152,6 +163,7 @@ public final class SimulatorSettings {
               SHARD_INDEX,
               DATA_DIRECTORY,
               THREAD_COUNT,
+              POLL_INTERVAL,
               LOG_REQUESTS,
               GENERATED_OBJECTS,
               GENERATED_SEED)

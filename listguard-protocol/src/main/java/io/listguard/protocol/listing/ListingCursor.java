@@ -97,7 +97,8 @@ public final class ListingCursor {
         && getLength() == other.length()
         && getModificationTimeMillis() == other.modificationTimeMillis()
         && (getBlock().etags == null
-            || Arrays.equals(etag.texts[position], 0, etag.length, other.etag(), 0, other.etag().length));
+            || Arrays.equals(
+                etag.texts[position], 0, etag.length, other.etag(), 0, other.etag().length));
   }
 
   public ListingEntry toEntry() {

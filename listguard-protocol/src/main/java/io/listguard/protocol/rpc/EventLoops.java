@@ -1,6 +1,7 @@
 package io.listguard.protocol.rpc;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ public final class EventLoops implements AutoCloseable {
   private static final boolean USE_EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup group;
+  private final List<EventLoop> loops;
 
   /**
    * Netty's epoll transport accepts one connection per iteration of a loop. A busy loop would take
@@ -63,6 +66,7 @@ public final class EventLoops implements AutoCloseable {
    */
   public EventLoops(String name, int threadCount, Duration pollInterval) {
     group = createGroup(name, threadCount, pollInterval);
+    loops = ImmutableList.copyOf(Iterables.filter(group, EventLoop.class));
     acceptor = createGroup(name + "-accept", 1, Duration.ZERO);
   }
 
@@ -92,6 +96,30 @@ public final class EventLoops implements AutoCloseable {
 
   public EventLoopGroup getGroup() {
     return group;
+  }
+
+  /** Returns the index in {@link #listLoops} of the calling loop, or -1 on another thread. */
+  public int findCurrentIndex() {
+    for (int index = 0; index < loops.size(); index++) {
+      if (loops.get(index).inEventLoop()) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the calling loop, or else any. */
+  public EventLoop chooseLoop() {
+    int index = findCurrentIndex();
+    return index >= 0 ? loops.get(index) : group.next();
+  }
+
+  /** Returns a future that completes on {@link #chooseLoop}, and so wakes no other thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  public CompletableFuture<Void> sleep(Duration delay) {
+    var elapsed = new CompletableFuture<Void>();
+    chooseLoop().schedule(() -> elapsed.complete(null), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return elapsed;
   }
 
   LargeReplyQueue getLargeReplyQueue(EventLoop loop) {
@@ -143,8 +171,8 @@ public final class EventLoops implements AutoCloseable {
   /** Closes every connection and waits for the threads to end. */
   @Override
   public void close() {
-    for (EventLoopGroup loops : List.of(acceptor, group)) {
-      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    for (EventLoopGroup threads : List.of(acceptor, group)) {
+      threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
 }

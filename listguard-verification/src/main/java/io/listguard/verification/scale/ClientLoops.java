@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -55,12 +56,7 @@ final class ClientLoops implements Executor, AutoCloseable {
 
   /** Returns the index of the calling loop, or -1 on another thread. */
   int findCurrentIndex() {
-    for (int index = 0; index < loops.size(); index++) {
-      if (loops.get(index).inEventLoop()) {
-        return index;
-      }
-    }
-    return -1;
+    return eventLoops.findCurrentIndex();
   }
 
   /** Runs {@code task} at once if the caller is a loop. */
@@ -73,10 +69,8 @@ final class ClientLoops implements Executor, AutoCloseable {
     }
   }
 
-  /** Returns the calling loop, or else any. */
-  EventLoop chooseLoop() {
-    int index = findCurrentIndex();
-    return index >= 0 ? loops.get(index) : eventLoops.getGroup().next();
+  CompletableFuture<Void> sleep(Duration delay) {
+    return eventLoops.sleep(delay);
   }
 
   @Override

@@ -111,7 +111,7 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Option(
       names = "--poll-interval",
-      description = "The time between two polls of a client thread. It counts as latency.")
+      description = "The time between two polls of a client or store thread. It counts as latency.")
   private Duration pollInterval = Duration.ofMillis(1);
 
   @Mixin private LoadGenerator generator = new LoadGenerator();
@@ -156,7 +156,11 @@ public class NightlyCommand extends ScenarioCommand {
         SimulatorSettings.GENERATED_OBJECTS.key(),
         Long.toString(JobParents.EXISTING_OBJECTS.objectCount()),
         SimulatorSettings.LATENCY.key(),
-        Units.formatDuration(getProfile().getStoreLatency()));
+        Units.formatDuration(getProfile().getStoreLatency()),
+        SimulatorSettings.POLL_INTERVAL.key(),
+        Units.formatDuration(pollInterval),
+        SimulatorSettings.THREAD_COUNT.key(),
+        "3");
   }
 
   @Override

@@ -3,14 +3,12 @@ package io.listguard.verification.scale;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.Listing;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
@@ -139,14 +137,15 @@ final class NightlyWorkload {
             ? sizeClass.changing
             : sizeClass.jobs.retainPopularJob();
     ListGuardClient client = readers.takeNextClient();
-    EventLoop loop = context.getClientLoops().chooseLoop();
     client.clearListingCache(target.getPath());
     return listOnce(client, target, sizeClass.firstLatencyName, scheduledNanos)
         .thenCompose(
             first -> {
               firstListingByteCount.add(first.getByteCount());
               long repeatNanos = System.nanoTime() + REPEAT_DELAY.toNanos();
-              return sleepOnLoop(loop, REPEAT_DELAY)
+              return context
+                  .getClientLoops()
+                  .sleep(REPEAT_DELAY)
                   .thenCompose(
                       elapsed ->
                           listOnce(client, target, sizeClass.repeatedLatencyName, repeatNanos));
@@ -156,13 +155,6 @@ final class NightlyWorkload {
               client.clearListingCache(target.getPath());
               target.release();
             });
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-  private static CompletableFuture<Void> sleepOnLoop(EventLoop loop, Duration delay) {
-    var elapsed = new CompletableFuture<Void>();
-    loop.schedule(() -> elapsed.complete(null), delay.toNanos(), TimeUnit.NANOSECONDS);
-    return elapsed;
   }
 
   private CompletableFuture<Listing> listOnce(
