@@ -7,9 +7,12 @@ import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -139,11 +142,12 @@ final class ListRequests {
       }
     }
     boolean includesOwner = !version2 || Boolean.parseBoolean(request.getParameter("fetch-owner"));
+    Map<Instant, String> dates = new HashMap<>();
     for (ObjectSummary object : page.objects()) {
       xml.open("Contents")
           .add("Key", request.encodeKey(object.key()))
-          .add("LastModified", object.lastModified())
-          .add("ETag", S3Response.quoteEtag(object.etag()))
+          .add("LastModified", dates.computeIfAbsent(object.lastModified(), Instant::toString))
+          .addQuoted("ETag", object.etag())
           .add("Size", object.size())
           .add("StorageClass", "STANDARD");
       if (includesOwner) {

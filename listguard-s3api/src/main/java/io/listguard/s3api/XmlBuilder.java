@@ -64,6 +64,13 @@ final class XmlBuilder {
     return this;
   }
 
+  /** Adds {@code value} in quotation marks, which would take the escaper's slow path. */
+  @CanIgnoreReturnValue
+  XmlBuilder addQuoted(String name, String value) {
+    open(name).text.append("&quot;").append(ESCAPER.escape(value)).append("&quot;");
+    return close();
+  }
+
   @CanIgnoreReturnValue
   XmlBuilder addText(String value) {
     text.append(ESCAPER.escape(value));

@@ -52,6 +52,9 @@ public final class ListingClient {
   private final RequestSender sender;
   private final @Nullable Cache<CacheKey, CachedPage> cache;
 
+  /** Until it is set, a path has at most one key, and {@link #clearCache} needs no scan. */
+  private volatile boolean hasOtherKeys;
+
   /** A {@code cacheBytes} of 0 turns the cache off. */
   public ListingClient(RequestSender sender, long cacheBytes) {
     this.sender = sender;
@@ -78,8 +81,10 @@ public final class ListingClient {
 
   /** Drops the cached listings, after which each directory is transferred in full again. */
   public void clearCache(NamespacePath path) {
-    if (cache != null) {
+    if (cache != null && hasOtherKeys) {
       cache.asMap().keySet().removeIf(key -> key.path().equals(path));
+    } else if (cache != null) {
+      cache.invalidate(new CacheKey(path, ListOptions.CHILDREN, 0));
     }
   }
 
@@ -148,6 +153,9 @@ public final class ListingClient {
               ListResponse response = reply.message().getList();
               CachedPage page = assemblePage(response, reply.attachments(), cached);
               if (pageCache != null && !response.getNotModified()) {
+                if (key.pageIndex() > 0 || !key.options().equals(ListOptions.CHILDREN)) {
+                  hasOtherKeys = true;
+                }
                 pageCache.put(key, page);
               }
               return new Listing(

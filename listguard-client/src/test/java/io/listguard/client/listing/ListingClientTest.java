@@ -68,6 +68,22 @@ class ListingClientTest implements RpcChannel {
   }
 
   @Test
+  void clearsOnePathUnderAnyOptions() {
+    for (ListOptions options : List.of(ListOptions.CHILDREN, ListOptions.RECURSIVE)) {
+      addReply(describeBlocks("a"), "a");
+      addReply(ListResponse.newBuilder().setNotModified(true));
+      addReply(describeBlocks("a"), "a");
+      assertThat(listNames(options)).containsExactly("a");
+
+      client.clearListingCache("/other");
+      assertThat(listNames(options)).containsExactly("a");
+      client.clearListingCache("/d");
+      assertThat(listNames(options)).containsExactly("a");
+      assertThat(lastRequest.getCachedDigests()).isEmpty();
+    }
+  }
+
+  @Test
   void discardsPagesOfExpiredSnapshot() {
     addReply(describeBlocks("a").setContinuationToken(TOKEN), "a");
     addExpiry();

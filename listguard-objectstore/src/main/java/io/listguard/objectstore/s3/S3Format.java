@@ -53,6 +53,8 @@ final class S3Format {
 
   static ListPage parseListPage(XmlElement result) {
     UnaryOperator<String> keyDecoder = getKeyDecoder(result);
+    // Parsing a date costs more than the rest of an entry, and a job's files share few dates.
+    Map<String, Instant> dates = new HashMap<>();
     return new ListPage(
         result
             .getChildren("Contents")
@@ -62,7 +64,8 @@ final class S3Format {
                         keyDecoder.apply(object.getText("Key")),
                         Long.parseLong(object.getText("Size")),
                         parseEtag(object),
-                        Instant.parse(object.getText("LastModified"))
+                        dates
+                            .computeIfAbsent(object.getText("LastModified"), Instant::parse)
                             .truncatedTo(ChronoUnit.SECONDS)))
             .toList(),
         result

@@ -13,8 +13,8 @@ class PacedEventLoopTest {
     try (var loops = new EventLoops("paced", 2, Duration.ofMillis(20))) {
       var stopwatch = Stopwatch.createStarted();
       CompletableFuture<Integer> loopIndex =
-          CompletableFuture.supplyAsync(() -> sleepRepeatedly(loops, 6), loops.listLoops().get(1))
-              .thenCompose(index -> index);
+          CompletableFuture.completedFuture(6)
+              .thenComposeAsync(count -> sleepRepeatedly(loops, count), loops.listLoops().get(1));
 
       assertThat(loopIndex.join()).isEqualTo(1);
       assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofMillis(40));
