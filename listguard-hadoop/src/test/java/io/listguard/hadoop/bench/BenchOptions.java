@@ -21,7 +21,7 @@ final class BenchOptions {
               "sizes", "100,10000",
               "callers", "1,16,64,256,1024",
               "instances", "16",
-              "create-processes", "1",
+              "create-processes", "1", "listing-rate", "5000", "create-rate", "10000",
               "warm-up-seconds", "3",
               "seconds", "1.5"));
   private final Configuration configuration = new Configuration();

@@ -1,0 +1,261 @@
+package io.listguard.hadoop.bench;
+
+import static io.listguard.hadoop.bench.FileNames.checkEqual;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.listguard.client.CreateOptions;
+import io.listguard.client.ListGuardClient;
+import io.listguard.hadoop.ListGuardFileSystem;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+
+/** Measures the latency and the CPU time of one Hadoop client JVM. benchmarks/hadoop-client runs it. */
+public final class ClientCostBench {
+  private static final int[] SIZES = {10, 100, 1000, 10_000, 100_000};
+  private static final int[] DIRECTORY_COUNTS = {200, 100, 30, 10, 3};
+
+  /** 935 entries a listing, on average. */
+  private static final double[] CUMULATIVE_SHARES = {0.43, 0.8, 0.975, 0.9945, 1};
+
+  private static final int PARTITION_COUNT = 10_000;
+  private static final int READER_COUNT = 256;
+  private static final int SAMPLE_COUNT = 21;
+  private static final byte[] CONTENT = new byte[256];
+
+  private record Directory(Path path, int fileCount, long expectedHash) {}
+
+  private final BenchOptions options;
+  private final List<FileSystem> fileSystems;
+  private final ListGuardClient client;
+  private final List<List<Directory>> sizeClasses = new ArrayList<>();
+  private final LongAdder entryCount = new LongAdder();
+
+  private ClientCostBench(BenchOptions options) throws Exception {
+    this.options = options;
+    fileSystems = options.openFileSystems();
+    client = ((ListGuardFileSystem) fileSystems.get(0)).getClient();
+    for (int sizeClass = 0; sizeClass < SIZES.length; sizeClass++) {
+      sizeClasses.add(new ArrayList<>());
+      for (int number = 0; number < DIRECTORY_COUNTS[sizeClass]; number++) {
+        String name = "sales.db/orders_" + SIZES[sizeClass] + "/date=2027-01-09/run=" + number;
+        sizeClasses.get(sizeClass).add(createDirectory(name, SIZES[sizeClass], FileNames::getName));
+      }
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    var bench = new ClientCostBench(new BenchOptions(arguments));
+    for (String phase : bench.options.getWords("phases")) {
+      switch (phase) {
+        case "large" -> bench.measureLargeListings();
+        case "glob" -> bench.measurePartitions();
+        case "mix" -> bench.measureMix();
+        case "writers" -> bench.measureWriters();
+        default -> throw new IllegalArgumentException("unknown phase " + phase);
+      }
+    }
+  }
+
+  /** Reuses the directory of an earlier run, which appears by one rename. */
+  private Directory createDirectory(String name, int fileCount, IntFunction<String> getRelativePath)
+      throws Exception {
+    Path path = options.resolvePath(name);
+    if (!client.exists(path.toString())) {
+      String temporary = path + "-" + ThreadLocalRandom.current().nextLong();
+      ClosedLoop.runAll(
+          Math.min(fileCount, 256),
+          fileCount,
+          (caller, index) ->
+              client.put(
+                  temporary + "/" + getRelativePath.apply(index),
+                  new byte[0],
+                  CreateOptions.EXCLUSIVE.withParents()));
+      client.rename(temporary, path.toString(), /* overwrite= */ false);
+    }
+    return new Directory(path, fileCount, FileNames.hashNames(IntStream.range(0, fileCount)));
+  }
+
+  private void measureLargeListings() throws Exception {
+    Directory directory = sizeClasses.get(SIZES.length - 1).get(0);
+    Callable<FileStatus[]> list = () -> fileSystems.get(0).listStatus(directory.path());
+    measureCalls("first_listing", directory, client::clearListingCache, list);
+    measureCalls("repeated_listing", directory, () -> {}, list);
+  }
+
+  private void measurePartitions() throws Exception {
+    Directory table =
+        createDirectory(
+            "partitioned",
+            PARTITION_COUNT,
+            index -> "customer=" + index + "/" + FileNames.getName(index));
+    Callable<FileStatus[]> glob =
+        () -> fileSystems.get(0).globStatus(new Path(table.path(), "customer=*/*.parquet"));
+    measureCalls("first_glob", table, client::clearListingCache, glob);
+    measureCalls("repeated_glob", table, () -> {}, glob);
+    measureCalls(
+        "first_list_files",
+        table,
+        client::clearListingCache,
+        () -> {
+          List<FileStatus> found = new ArrayList<>();
+          for (var files = fileSystems.get(0).listFiles(table.path(), true); files.hasNext(); ) {
+            found.add(files.next());
+          }
+          return found.toArray(FileStatus[]::new);
+        });
+  }
+
+  /** Prints one caller's median time, its part in the library, and the JVM's mean CPU time. */
+  private void measureCalls(
+      String name, Directory directory, Runnable prepare, Callable<FileStatus[]> call)
+      throws Exception {
+    long[] libraryNanos = new long[SAMPLE_COUNT];
+    long[] totalNanos = new long[SAMPLE_COUNT];
+    ClosedLoop.Operation operation =
+        (caller, index) -> {
+          prepare.run();
+          long startNanos = System.nanoTime();
+          FileStatus[] statuses = call.call();
+          libraryNanos[index % SAMPLE_COUNT] = System.nanoTime() - startNanos;
+          checkEqual(directory, directory.expectedHash(), FileNames.hashNames(statuses));
+          totalNanos[index % SAMPLE_COUNT] = System.nanoTime() - startNanos;
+        };
+    new ClosedLoop(1, options.getDuration("warm-up-seconds")).run(operation);
+    long startCpuNanos = getCpuNanos();
+    ClosedLoop.runAll(1, SAMPLE_COUNT, operation);
+    printFigure(name + "_cpu_ms", (getCpuNanos() - startCpuNanos) / 1e6 / SAMPLE_COUNT);
+    printFigure(name + "_ms", getMedian(totalNanos) / 1e6);
+    printFigure(name + "_library_ms", getMedian(libraryNanos) / 1e6);
+  }
+
+  private void measureMix() throws Exception {
+    int rate = options.getInteger("listing-rate");
+    ClosedLoop.Operation list =
+        (caller, index) -> listDirectory(caller, chooseDirectory(chooseSizeClass(index)));
+    new OpenLoop(READER_COUNT, rate, options.getDuration("warm-up-seconds")).run(list);
+    entryCount.reset();
+    long startCpuNanos = getCpuNanos();
+    OpenLoop.Result result = new OpenLoop(READER_COUNT, rate, options.getDuration("seconds")).run(list);
+    double seconds = result.latencyNanos().length / result.operationsPerSecond();
+    printFigure("mix_cpu_cores", (getCpuNanos() - startCpuNanos) / 1e9 / seconds);
+    printFigure("mix_listings_per_second", result.operationsPerSecond());
+    printFigure("mix_entries_per_second", entryCount.sum() / seconds);
+    for (int size : SIZES) {
+      printFigure(
+          "mix_listing_" + size + "_p99_ms",
+          result.getP99Millis(index -> SIZES[chooseSizeClass(index)] == size));
+    }
+  }
+
+  private static int chooseSizeClass(int index) {
+    double sample = new SplittableRandom(index).nextDouble();
+    return (int) Arrays.stream(CUMULATIVE_SHARES).filter(share -> share <= sample).count();
+  }
+
+  /** The popularity is log-uniform, which approximates Zipf with exponent 1. */
+  private Directory chooseDirectory(int sizeClass) {
+    List<Directory> directories = sizeClasses.get(sizeClass);
+    double rank = Math.pow(directories.size() + 1, ThreadLocalRandom.current().nextDouble());
+    return directories.get((int) rank - 1);
+  }
+
+  /** Half of the listings are first listings. */
+  private void listDirectory(int caller, Directory directory) throws IOException {
+    var fileSystem = (ListGuardFileSystem) getFileSystem(caller);
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      fileSystem.getClient().clearListingCache(directory.path().toString());
+    }
+    FileStatus[] statuses = fileSystem.listStatus(directory.path());
+    checkEqual(directory, directory.expectedHash(), FileNames.hashNames(statuses));
+    entryCount.add(statuses.length);
+  }
+
+  private void measureWriters() throws Exception {
+    runWriters(options.getDuration("warm-up-seconds"), /* prints= */ false);
+    runWriters(options.getDuration("seconds"), /* prints= */ true);
+  }
+
+  /** Fills a new directory, which is listed twice a second, beside 500 small listings a second. */
+  private void runWriters(Duration duration, boolean prints) throws Exception {
+    Path directory = options.resolvePath("hot-" + ThreadLocalRandom.current().nextLong());
+    fileSystems.get(0).mkdirs(directory);
+    int writerCount = options.getIntegers("callers").get(0);
+    ClosedLoop.runAll(writerCount + 2 * READER_COUNT, 0, (caller, index) -> {});
+    var createCount = new LongAdder();
+    long startCpuNanos = getCpuNanos();
+    FutureTask<OpenLoop.Result> smallListings =
+        startLoop(
+            new OpenLoop(READER_COUNT, 500, duration),
+            (caller, index) -> listDirectory(caller, chooseDirectory(index % 2)));
+    FutureTask<OpenLoop.Result> hotListings =
+        startLoop(
+            new OpenLoop(8, 2, duration),
+            (caller, index) -> {
+              long acknowledgedCount = createCount.sum();
+              FileStatus[] statuses = getFileSystem(caller).listStatus(directory);
+              checkEqual(directory, true, statuses.length >= acknowledgedCount);
+            });
+    OpenLoop.Result creates =
+        new OpenLoop(writerCount, options.getInteger("create-rate"), duration)
+            .run(
+                (caller, index) -> {
+                  var path = new Path(directory, FileNames.getName(index));
+                  try (OutputStream output = getFileSystem(caller).create(path, false)) {
+                    output.write(CONTENT);
+                  }
+                  createCount.increment();
+                });
+    double smallP99Millis = smallListings.get().getP99Millis(index -> true);
+    double hotP99Millis = hotListings.get().getP99Millis(index -> true);
+    long cpuNanos = getCpuNanos() - startCpuNanos;
+    checkEqual(
+        directory,
+        FileNames.hashNames(IntStream.range(0, createCount.intValue())),
+        FileNames.hashNames(fileSystems.get(0).listStatus(directory)));
+    if (prints) {
+      printFigure("writers_cpu_cores", cpuNanos / 1e9 * creates.operationsPerSecond() / createCount.sum());
+      printFigure("writers_creates_per_second", creates.operationsPerSecond());
+      printFigure("writers_create_p99_ms", creates.getP99Millis(index -> true));
+      printFigure("writers_small_listing_p99_ms", smallP99Millis);
+      printFigure("writers_hot_listing_p99_ms", hotP99Millis);
+    }
+  }
+
+  private static FutureTask<OpenLoop.Result> startLoop(OpenLoop loop, ClosedLoop.Operation operation) {
+    var task = new FutureTask<>(() -> loop.run(operation));
+    new Thread(task).start();
+    return task;
+  }
+
+  private FileSystem getFileSystem(int caller) {
+    return fileSystems.get(caller % fileSystems.size());
+  }
+
+  private static long getCpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  private static long getMedian(long[] values) {
+    return Arrays.stream(values).sorted().toArray()[values.length / 2];
+  }
+
+  private static void printFigure(String name, double value) {
+    System.out.printf(Locale.ROOT, "%s %.2f%n", name, value);
+  }
+}
