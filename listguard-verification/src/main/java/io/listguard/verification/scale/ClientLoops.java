@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,17 @@ final class ClientLoops implements Executor, AutoCloseable {
             certificate.isEmpty() ? null : Tls.createClientContext(Path.of(certificate)),
             NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT);
     store = new S3ObjectStore(S3Config.fromEnvironment(environment), eventLoops);
+  }
+
+  /** Returns an S3 client of the gateway that {@code environment} names. */
+  ObjectStore connectGateway(Map<String, String> environment) throws IOException {
+    String endpoint = environment.get(GatewayReader.ENDPOINT_VARIABLE);
+    if (endpoint == null) {
+      throw new IOException(GatewayReader.ENDPOINT_VARIABLE + " is not set");
+    }
+    Map<String, String> variables = new HashMap<>(environment);
+    variables.put("LISTGUARD_STORE_ENDPOINT", endpoint);
+    return new S3ObjectStore(S3Config.fromEnvironment(variables), eventLoops);
   }
 
   List<EventLoop> getLoops() {

@@ -1,6 +1,5 @@
 package io.listguard.verification.scale;
 
-import io.listguard.client.listing.Listing;
 import java.util.function.LongPredicate;
 
 /** A directory whose listings can be checked. */
@@ -13,13 +12,13 @@ interface ListingTarget {
   /** Ends a reader's use of the directory. */
   default void release() {}
 
-  default void checkListing(LongPredicate isExpectedDigest, Listing listing) {
-    if (!isExpectedDigest.test(ListingDigest.hashListing(listing))) {
+  default void checkListing(LongPredicate isExpectedDigest, DirectoryReader.Summary listing) {
+    if (!isExpectedDigest.test(listing.digest())) {
       throw ViolationException.forWrongAnswer(
           "The listing of "
               + getPath()
               + ", with "
-              + listing.getEntryCount()
+              + listing.entryCount()
               + " entries, matches no expected state");
     }
   }

@@ -70,15 +70,16 @@ public final class NightCommand extends ScenarioCommand {
   void runScenario(ScenarioContext context) throws IOException {
     NightlyProfile profile = getProfile();
     try (Writer output = Files.newBufferedWriter(timelineFile)) {
+      ClientPool readers =
+          context.createClients(
+              generator.getShare(profile.writerCount / 3), index -> true, profile.getCallPolicy());
       var workload =
           new NightlyWorkload(
               context,
               context.createClients(
                   generator.getShare(profile.writerCount), index -> false, profile.getCallPolicy()),
-              context.createClients(
-                  generator.getShare(profile.writerCount / 3),
-                  index -> true,
-                  profile.getCallPolicy()),
+              readers,
+              new InterfaceOptions().openReaders(context, readers),
               new ImportedTables(context, 0),
               profile.getDirectorySizes());
       workload.preload(

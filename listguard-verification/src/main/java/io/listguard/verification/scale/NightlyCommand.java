@@ -115,6 +115,12 @@ public class NightlyCommand extends ScenarioCommand {
   private Duration pollInterval = Duration.ofMillis(1);
 
   @Mixin private LoadGenerator generator = new LoadGenerator();
+  @Mixin private InterfaceOptions interfaceOptions = new InterfaceOptions();
+
+  @Override
+  boolean needsGateway() {
+    return interfaceOptions.needsGateway();
+  }
 
   @Override
   LoadGenerator getGenerator() {
@@ -183,7 +189,7 @@ public class NightlyCommand extends ScenarioCommand {
     }
     return directorySizes == null
             || Set.copyOf(directorySizes).size() == NightlyWorkload.SIZE_CLASS_COUNT
-        ? Optional.empty()
+        ? interfaceOptions.findUsageError(noClientCache, isTlsEnabled())
         : Optional.of("--sizes needs five different values, not " + directorySizes);
   }
 
@@ -209,7 +215,13 @@ public class NightlyCommand extends ScenarioCommand {
             index -> !noClientCache,
             defaults.getCallPolicy());
     var workload =
-        new NightlyWorkload(context, writers, readers, importedTables, getDirectorySizes());
+        new NightlyWorkload(
+            context,
+            writers,
+            readers,
+            interfaceOptions.openReaders(context, readers),
+            importedTables,
+            getDirectorySizes());
     String root = JobParents.getAuthoritativeRoot(generator);
     CommitProbe.Anomalies direct = CommitProbe.runOnStore(context);
     CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);

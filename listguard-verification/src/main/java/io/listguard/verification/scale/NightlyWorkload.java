@@ -2,7 +2,6 @@ package io.listguard.verification.scale;
 
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
-import io.listguard.client.listing.Listing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** The calls of the nightly commit-and-list cycle. Each checks its answer. */
 final class NightlyWorkload {
@@ -23,9 +23,6 @@ final class NightlyWorkload {
 
   private static final double[] LISTING_SHARES = {0.4, 0.35, 0.18, 0.05, 0.02};
   private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
-
-  /** A longer check would delay the other clients of an event loop by milliseconds. */
-  private static final int MAX_INLINE_CHECK_ENTRIES = 20_000;
 
   static final int SIZE_CLASS_COUNT = FILE_SHARES.length;
 
@@ -43,6 +40,7 @@ final class NightlyWorkload {
   private final ScenarioContext context;
   private final ClientPool writers;
   private final ClientPool readers;
+  private final Supplier<DirectoryReader> directoryReaders;
   private final ImportedTables importedTables;
   private final JobParents parents;
   private final List<SizeClass> sizeClasses = new ArrayList<>();
@@ -51,11 +49,13 @@ final class NightlyWorkload {
       ScenarioContext context,
       ClientPool writers,
       ClientPool readers,
+      Supplier<DirectoryReader> directoryReaders,
       ImportedTables importedTables,
       List<Integer> directorySizes) {
     this.context = context;
     this.writers = writers;
     this.readers = readers;
+    this.directoryReaders = directoryReaders;
     this.importedTables = importedTables;
     parents = new JobParents(context.getGenerator());
     for (int size : directorySizes) {
@@ -136,42 +136,37 @@ final class NightlyWorkload {
         ThreadLocalRandom.current().nextInt(10) == 0
             ? sizeClass.changing
             : sizeClass.jobs.retainPopularJob();
-    ListGuardClient client = readers.takeNextClient();
-    client.clearListingCache(target.getPath());
-    return listOnce(client, target, sizeClass.firstLatencyName, scheduledNanos)
+    DirectoryReader reader = directoryReaders.get();
+    reader.clearCache(target.getPath());
+    return listOnce(reader, target, sizeClass.firstLatencyName, scheduledNanos)
         .thenCompose(
             first -> {
-              firstListingByteCount.add(first.getByteCount());
+              firstListingByteCount.add(first.byteCount());
               long repeatNanos = System.nanoTime() + REPEAT_DELAY.toNanos();
               return context
                   .getClientLoops()
                   .sleep(REPEAT_DELAY)
                   .thenCompose(
                       elapsed ->
-                          listOnce(client, target, sizeClass.repeatedLatencyName, repeatNanos));
+                          listOnce(reader, target, sizeClass.repeatedLatencyName, repeatNanos));
             })
         .thenRun(
             () -> {
-              client.clearListingCache(target.getPath());
+              reader.clearCache(target.getPath());
               target.release();
             });
   }
 
-  private CompletableFuture<Listing> listOnce(
-      ListGuardClient client, ListingTarget target, String latencyName, long scheduledNanos) {
+  private CompletableFuture<DirectoryReader.Summary> listOnce(
+      DirectoryReader reader, ListingTarget target, String latencyName, long scheduledNanos) {
     LongPredicate isExpectedDigest = target.startListing();
-    return client
-        .listAsync(target.getPath())
-        .thenCompose(
-            listing ->
-                listing.getEntryCount() <= MAX_INLINE_CHECK_ENTRIES
-                    ? CompletableFuture.completedFuture(listing)
-                    : CompletableFuture.supplyAsync(() -> listing, context.getScheduler()))
+    return reader
+        .listDirectory(target.getPath())
         .thenApply(
             listing -> {
               target.checkListing(isExpectedDigest, listing);
               latencies.recordSince(latencyName, scheduledNanos);
-              listedEntryCount.add(listing.getEntryCount());
+              listedEntryCount.add(listing.entryCount());
               return listing;
             });
   }

@@ -96,6 +96,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return Duration.ZERO;
   }
 
+  boolean needsGateway() {
+    return false;
+  }
+
   Duration getDefaultLag() {
     return Duration.ofSeconds(1);
   }
@@ -141,7 +145,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
     }
     ClusterBuilder builder =
         LocalCluster.builder(outputDirectory)
-            .setGatewayCount(0)
+            .setGatewayCount(needsGateway() ? 1 : 0)
             .setMaxLag(getLag())
             .setTlsEnabled(isTlsEnabled());
     if (basePort != null) {
@@ -150,7 +154,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     if (isFullSize()) {
       builder
           .addJvmOptions(ProcessRole.INDEX, FULL_SIZE_JVM_OPTIONS)
-          .addJvmOptions(ProcessRole.STORE, FULL_SIZE_JVM_OPTIONS);
+          .addJvmOptions(ProcessRole.STORE, FULL_SIZE_JVM_OPTIONS)
+          .addJvmOptions(ProcessRole.GATEWAY, FULL_SIZE_JVM_OPTIONS);
     }
     builder.addJvmOptions(ProcessRole.INDEX, indexJvmOptions.toArray(String[]::new));
     getClusterSettings().forEach(builder::set);

@@ -127,6 +127,15 @@ final class ScenarioContext implements Closeable {
     return scheduler;
   }
 
+  Map<String, String> getEnvironment() {
+    return environment;
+  }
+
+  /** Closes {@code resource} at the end of the scenario. */
+  void registerResource(Closeable resource) {
+    resources.register(resource);
+  }
+
   ClientLoops getClientLoops() {
     return clientLoops;
   }

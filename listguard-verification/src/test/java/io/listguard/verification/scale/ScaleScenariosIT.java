@@ -137,6 +137,27 @@ class ScaleScenariosIT {
   }
 
   @Test
+  void nightlyCycleListsThroughHadoop() {
+    runShortCycle(
+            "--interface=hadoop", "--hadoop-classpath=" + System.getProperty("java.class.path"))
+        .assertPassed("repeated_listing_2_p99_ms");
+  }
+
+  @Test
+  void nightlyCycleListsThroughGateway() {
+    runShortCycle("--interface=gateway")
+        .assertPassed("repeated_listing_2_p99_ms", "gateway_cpu_cores");
+  }
+
+  private Outcome runShortCycle(String... options) {
+    String arguments =
+        "nightly --profile=small --max-lag=1s --files=100 --sizes=2,4,6,8,10 --writers=6"
+            + " --readers=2 --duration=2s --set=cluster.partitions=2";
+    return runCommand(
+        new BenchCommand(), ObjectArrays.concat(arguments.split(" "), options, String.class));
+  }
+
+  @Test
   void generatorsShareExistingCluster() throws IOException {
     ClusterBuilder builder =
         LocalCluster.builder(directory.resolve("cluster"))
