@@ -17,13 +17,24 @@ final class BenchOptions {
   private final Map<String, String> values =
       new HashMap<>(
           Map.of(
-              "phases", "read,file,directory,tree",
-              "sizes", "100,10000",
-              "callers", "1,16,64,256,1024",
-              "instances", "16",
-              "create-processes", "1", "listing-rate", "5000", "create-rate", "10000",
-              "warm-up-seconds", "3",
-              "seconds", "1.5"));
+              "phases",
+              "read,file,directory,tree",
+              "sizes",
+              "100,10000",
+              "callers",
+              "1,16,64,256,1024",
+              "instances",
+              "16",
+              "create-processes",
+              "1",
+              "listing-rate",
+              "5000",
+              "create-rate",
+              "10000",
+              "warm-up-seconds",
+              "3",
+              "seconds",
+              "1.5"));
   private final Configuration configuration = new Configuration();
   private final List<String> arguments;
 

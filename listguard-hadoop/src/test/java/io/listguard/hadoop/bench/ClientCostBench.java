@@ -25,7 +25,9 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
-/** Measures the latency and the CPU time of one Hadoop client JVM. benchmarks/hadoop-client runs it. */
+/**
+ * Measures the latency and the CPU time of one Hadoop client JVM. benchmarks/hadoop-client runs it.
+ */
 public final class ClientCostBench {
   private static final int[] SIZES = {10, 100, 1000, 10_000, 100_000};
   private static final int[] DIRECTORY_COUNTS = {200, 100, 30, 10, 3};
@@ -50,13 +52,20 @@ public final class ClientCostBench {
     this.options = options;
     fileSystems = options.openFileSystems();
     client = ((ListGuardFileSystem) fileSystems.get(0)).getClient();
-    for (int sizeClass = 0; sizeClass < SIZES.length; sizeClass++) {
+  }
+
+  private void createSizeClasses(int count) throws Exception {
+    for (int sizeClass = sizeClasses.size(); sizeClass < count; sizeClass++) {
       sizeClasses.add(new ArrayList<>());
       for (int number = 0; number < DIRECTORY_COUNTS[sizeClass]; number++) {
-        String name = "sales.db/orders_" + SIZES[sizeClass] + "/date=2027-01-09/run=" + number;
-        sizeClasses.get(sizeClass).add(createDirectory(name, SIZES[sizeClass], FileNames::getName));
+        sizeClasses.get(sizeClass).add(createJobOutput(SIZES[sizeClass], number));
       }
     }
+  }
+
+  private Directory createJobOutput(int fileCount, int number) throws Exception {
+    String name = "sales.db/orders_" + fileCount + "/date=2027-01-09/run=" + number;
+    return createDirectory(name, fileCount, FileNames::getName);
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -92,7 +101,7 @@ public final class ClientCostBench {
   }
 
   private void measureLargeListings() throws Exception {
-    Directory directory = sizeClasses.get(SIZES.length - 1).get(0);
+    Directory directory = createJobOutput(100_000, 0);
     Callable<FileStatus[]> list = () -> fileSystems.get(0).listStatus(directory.path());
     measureCalls("first_listing", directory, client::clearListingCache, list);
     measureCalls("repeated_listing", directory, () -> {}, list);
@@ -145,13 +154,15 @@ public final class ClientCostBench {
   }
 
   private void measureMix() throws Exception {
+    createSizeClasses(SIZES.length);
     int rate = options.getInteger("listing-rate");
     ClosedLoop.Operation list =
         (caller, index) -> listDirectory(caller, chooseDirectory(chooseSizeClass(index)));
     new OpenLoop(READER_COUNT, rate, options.getDuration("warm-up-seconds")).run(list);
     entryCount.reset();
     long startCpuNanos = getCpuNanos();
-    OpenLoop.Result result = new OpenLoop(READER_COUNT, rate, options.getDuration("seconds")).run(list);
+    OpenLoop.Result result =
+        new OpenLoop(READER_COUNT, rate, options.getDuration("seconds")).run(list);
     double seconds = result.latencyNanos().length / result.operationsPerSecond();
     printFigure("mix_cpu_cores", (getCpuNanos() - startCpuNanos) / 1e9 / seconds);
     printFigure("mix_listings_per_second", result.operationsPerSecond());
@@ -187,6 +198,7 @@ public final class ClientCostBench {
   }
 
   private void measureWriters() throws Exception {
+    createSizeClasses(2);
     runWriters(options.getDuration("warm-up-seconds"), /* prints= */ false);
     runWriters(options.getDuration("seconds"), /* prints= */ true);
   }
@@ -229,7 +241,8 @@ public final class ClientCostBench {
         FileNames.hashNames(IntStream.range(0, createCount.intValue())),
         FileNames.hashNames(fileSystems.get(0).listStatus(directory)));
     if (prints) {
-      printFigure("writers_cpu_cores", cpuNanos / 1e9 * creates.operationsPerSecond() / createCount.sum());
+      printFigure(
+          "writers_cpu_cores", cpuNanos / 1e9 * creates.operationsPerSecond() / createCount.sum());
       printFigure("writers_creates_per_second", creates.operationsPerSecond());
       printFigure("writers_create_p99_ms", creates.getP99Millis(index -> true));
       printFigure("writers_small_listing_p99_ms", smallP99Millis);
@@ -237,7 +250,8 @@ public final class ClientCostBench {
     }
   }
 
-  private static FutureTask<OpenLoop.Result> startLoop(OpenLoop loop, ClosedLoop.Operation operation) {
+  private static FutureTask<OpenLoop.Result> startLoop(
+      OpenLoop loop, ClosedLoop.Operation operation) {
     var task = new FutureTask<>(() -> loop.run(operation));
     new Thread(task).start();
     return task;
