@@ -23,9 +23,12 @@ final class ChildPaths {
   private final URI directory;
 
   ChildPaths(Path qualifiedDirectory) {
-    URI uri = qualifiedDirectory.toUri();
-    escapedPrefix = uri.getRawPath().endsWith("/") ? uri.getRawPath() : uri.getRawPath() + "/";
-    directory = uri.resolve(escapedPrefix);
+    directory = qualifiedDirectory.toUri();
+    escapedPrefix = appendSlash(directory.getRawPath());
+  }
+
+  private static String appendSlash(String path) {
+    return path.endsWith("/") ? path : path + "/";
   }
 
   /** Returns the path whose relative name is the first {@code length} bytes of UTF-8. */
@@ -35,7 +38,7 @@ final class ChildPaths {
         return new Path(
             directory.getScheme(),
             directory.getAuthority(),
-            directory.getPath() + new String(name, 0, length, UTF_8));
+            appendSlash(directory.getPath()) + new String(name, 0, length, UTF_8));
       }
     }
     return new Path(directory.resolve(escapedPrefix + new String(name, 0, length, ISO_8859_1)));

@@ -1,10 +1,13 @@
 package io.listguard.hadoop;
 
+import com.google.common.collect.Iterators;
 import io.listguard.client.FileInfo;
 import io.listguard.client.listing.Listing;
+import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.listing.ListingCursor;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.NoSuchElementException;
+import java.util.List;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -25,33 +28,26 @@ record StatusFactory(String owner, long blockSize) {
         length, isDirectory, 1, blockSize, timeMillis, 0, permission, owner, owner, path);
   }
 
-  /** Decodes each entry when it is requested. */
+  /** Decodes each block when its first entry is requested. */
   Iterator<FileStatus> iterateListing(Path qualifiedPath, Listing listing) {
-    var children = new ChildPaths(qualifiedPath);
-    ListingCursor cursor = listing.openCursor();
-    return new Iterator<>() {
-      private boolean hasEntry = cursor.advance();
+    return Iterators.concat(
+        Iterators.transform(
+            listing.getBlocks().iterator(),
+            block -> decodeBlock(qualifiedPath, listing.isFile(), block).iterator()));
+  }
 
-      @Override
-      public boolean hasNext() {
-        return hasEntry;
-      }
-
-      @Override
-      public FileStatus next() {
-        if (!hasEntry) {
-          throw new NoSuchElementException("The listing of " + qualifiedPath + " has ended");
-        }
-        Path path =
-            listing.isFile()
-                ? qualifiedPath
-                : children.resolveName(cursor.getNameBytes(), cursor.getNameLength());
-        FileStatus status =
-            createStatus(
-                path, cursor.isDirectory(), cursor.getLength(), cursor.getModificationTimeMillis());
-        hasEntry = cursor.advance();
-        return status;
-      }
-    };
+  private List<FileStatus> decodeBlock(Path qualifiedPath, boolean isFile, ListingBlock block) {
+    List<Path> paths =
+        isFile ? List.of(qualifiedPath) : PathCache.SHARED.getPaths(qualifiedPath, block);
+    List<FileStatus> statuses = new ArrayList<>(paths.size());
+    for (var cursor = new ListingCursor(List.of(block)); cursor.advance(); ) {
+      statuses.add(
+          createStatus(
+              paths.get(statuses.size()),
+              cursor.isDirectory(),
+              cursor.getLength(),
+              cursor.getModificationTimeMillis()));
+    }
+    return statuses;
   }
 }

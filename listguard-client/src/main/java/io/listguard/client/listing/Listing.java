@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.listing.ListingCursor;
 import io.listguard.protocol.listing.ListingEntry;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +51,13 @@ public final class Listing implements Iterable<ListingEntry> {
       byteCount += block.getByteCount();
     }
     return byteCount;
+  }
+
+  /**
+   * Returns the entries in independent parts. A part that came from the cache is the same object.
+   */
+  public List<ListingBlock> getBlocks() {
+    return Collections.unmodifiableList(blocks);
   }
 
   public ListingCursor openCursor() {
