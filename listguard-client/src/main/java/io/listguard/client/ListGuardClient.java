@@ -148,6 +148,20 @@ public final class ListGuardClient implements AutoCloseable {
     return callWithNewPath(path, parsed -> namespace.createDirectories(parsed).thenRun(() -> {}));
   }
 
+  /**
+   * Creates a directory and its parents as S3's PutObject of {@code path/} does: {@link
+   * #deleteEmptiedDirectoryAsync} leaves it. With {@code exclusive}, an existing directory fails
+   * with {@code ALREADY_EXISTS}.
+   */
+  public CompletableFuture<Void> createMarkerAsync(String path, boolean exclusive) {
+    return callWithNewPath(
+        path,
+        parsed ->
+            namespace
+                .apply(Mutation.createMarker(parsed, !exclusive), /* createParents= */ true)
+                .thenRun(() -> {}));
+  }
+
   /** Writes a whole file. {@code content} must not change until the call has ended. */
   public FileInfo put(String path, byte[] content, CreateOptions options)
       throws ListGuardException {
@@ -322,9 +336,10 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
-   * Deletes a file or, if {@code path} ends in a slash, an empty directory with its marker, as S3's
-   * DeleteObject does. Returns false if it was absent. Either way no listing shows an earlier
-   * version again, even one that was written directly and that the store does not list yet.
+   * Deletes a file or, if {@code path} ends in a slash, a directory's marker, as S3's DeleteObject
+   * does. An empty directory goes with its marker. Returns false if it was absent. Either way no
+   * listing shows an earlier version again, even one that was written directly and that the store
+   * does not list yet.
    */
   public CompletableFuture<Boolean> deleteObjectAsync(String path) {
     boolean marker = path.endsWith("/");
@@ -338,10 +353,10 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
-   * Deletes an empty directory, unless another producer wrote a marker for it. Given any {@code
-   * childNames}, it fails with {@code PRECONDITION_FAILED} unless one of them was recently deleted
-   * or renamed away from it. The index remembers that for about a minute after the name's tombstone
-   * is pruned.
+   * Deletes an empty directory, unless an S3 client or another producer wrote its marker. Given any
+   * {@code childNames}, it fails with {@code PRECONDITION_FAILED} unless one of them was recently
+   * deleted or renamed away from it. The index remembers that for about a minute after the name's
+   * tombstone is pruned.
    */
   public CompletableFuture<Void> deleteEmptiedDirectoryAsync(
       String path, Collection<String> childNames) {

@@ -46,6 +46,12 @@ final class Mutation {
     return mutation;
   }
 
+  static Mutation createMarker(NamespacePath path, boolean acceptExisting) {
+    Mutation mutation = createDirectory(path);
+    mutation.request.getCreateDirectoryBuilder().setMarked(true).setAcceptExisting(acceptExisting);
+    return mutation;
+  }
+
   static Mutation deleteEmptiedDirectory(String path, Collection<String> childNames) {
     Mutation mutation = of(new Batch().delete(path, DeleteMode.EMPTY_DIRECTORY));
     mutation

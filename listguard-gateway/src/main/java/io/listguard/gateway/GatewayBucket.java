@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * a slash is a directory.
  */
 final class GatewayBucket implements S3Backend {
-  private static final String EMPTY_CONTENT_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
+  static final String EMPTY_CONTENT_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
 
   private record FileReader(ObjectHead head, @Nullable OpenFile file) implements ObjectReader {
     @Override
@@ -187,11 +187,7 @@ final class GatewayBucket implements S3Backend {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED, "A directory does not support If-Match");
     }
-    return condition.expectAbsent()
-        ? client
-            .createDirectoriesAsync(path.getParent().toString())
-            .thenCompose(unused -> client.createDirectoryAsync(path.toString()))
-        : client.createDirectoriesAsync(path.toString());
+    return client.createMarkerAsync(path.toString(), condition.expectAbsent());
   }
 
   static CreateOptions toOptions(WriteCondition condition, ObjectMetadata metadata) {

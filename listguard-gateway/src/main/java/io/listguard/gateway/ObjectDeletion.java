@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted
  * if the index has recently removed it, because an earlier attempt of the request may have stopped
  * between two levels. Any other missing path leaves its parent, which may be a directory marker. A
- * parent also stays if another producer wrote its marker.
+ * parent also stays if an S3 client or another producer wrote its marker.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;
@@ -134,12 +134,28 @@ final class ObjectDeletion {
                     : entry.getValue().completeExceptionally(failure));
   }
 
+  /**
+   * A concurrent request may have deleted the last child, and left the directory for its marker,
+   * after this request found that child. So the directory is tried once more.
+   */
+  private CompletableFuture<Boolean> deleteMarker(String path) {
+    return client
+        .deleteObjectAsync(path + "/")
+        .thenCompose(
+            deleted ->
+                deleted
+                    ? GatewayErrors.isNotFound(client.deleteEmptiedDirectoryAsync(path, List.of()))
+                        .thenApply(unused -> true)
+                    : CompletableFuture.completedFuture(false));
+  }
+
   private CompletableFuture<Void> deleteTarget(Target target) {
     String path = target.path().toString();
     CompletableFuture<Boolean> isMissing =
         namedTargets.contains(target)
-            ? client
-                .deleteObjectAsync(target.mode() == DeleteMode.FILE ? path : path + "/")
+            ? (target.mode() == DeleteMode.FILE
+                    ? client.deleteObjectAsync(path)
+                    : deleteMarker(path))
                 .thenApply(deleted -> !deleted)
             : GatewayErrors.isNotFound(
                 client.deleteEmptiedDirectoryAsync(

@@ -12,6 +12,7 @@ import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -105,7 +106,8 @@ final class ObjectListings {
             getNamePrefix(),
             startAfter.startsWith(directoryKey) ? startAfter.substring(directoryKey.length()) : "",
             probe ? 1 : pageSize,
-            indexToken);
+            indexToken,
+            /* markers= */ true);
     pageSize = Math.min(ObjectStore.MAX_KEYS_PER_REQUEST, 2 * pageSize);
     truncated = false;
     return GatewayErrors.ignore(
@@ -130,8 +132,8 @@ final class ObjectListings {
   }
 
   /**
-   * Directories take up entries of a recursive page. A caller that is already paging at the largest
-   * size gets the short page, because the index then resumes its traversal instead of seeking.
+   * A slow page of the index ends early. A caller that is already paging at the largest size gets
+   * the short page, because the index then resumes its traversal instead of seeking.
    */
   private int getMinItemCount() {
     boolean bulk =
@@ -146,10 +148,10 @@ final class ObjectListings {
 
   /** Returns false if the entry is a new item and the page is full. */
   private boolean addEntry(ListingEntry entry) {
-    String key = directoryKey + entry.toKey();
+    boolean ownMarker = entry.name().equals(DirectoryMarkers.OWN_KEY);
+    String key = ownMarker ? directoryKey : directoryKey + entry.toKey();
     String commonPrefix = CommonPrefixes.find(request, key);
-    if ((entry.isDirectory() && !request.delimiter().equals("/"))
-        || lastItem.equals(commonPrefix)) {
+    if ((ownMarker && key.equals(request.startAfter())) || lastItem.equals(commonPrefix)) {
       return true;
     }
     if (getItemCount() == request.maxKeys()) {
@@ -157,7 +159,8 @@ final class ObjectListings {
     }
     if (commonPrefix == null) {
       Instant modified = Instant.ofEpochSecond(entry.modificationTimeMillis() / 1000);
-      objects.add(new ObjectSummary(key, entry.length(), entry.etag(), modified));
+      String etag = key.endsWith("/") ? GatewayBucket.EMPTY_CONTENT_ETAG : entry.etag();
+      objects.add(new ObjectSummary(key, entry.length(), etag, modified));
     } else {
       commonPrefixes.add(commonPrefix);
     }

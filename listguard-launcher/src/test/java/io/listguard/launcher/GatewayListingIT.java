@@ -167,6 +167,14 @@ class GatewayListingIT {
         keys.add(key);
       }
     }
+    // Markers of directories with children, of empty ones, and of the listed one.
+    keys.add(root);
+    for (String key : List.copyOf(keys)) {
+      String parent = key.substring(0, key.lastIndexOf('/') + 1);
+      if (random.nextInt(3) == 0) {
+        keys.add(parent + pickElement(random, List.of("", "", "e/", "e-/e/")));
+      }
+    }
     // A directory that the gateway creates does not show the store's objects.
     var byWriter =
         keys.stream()

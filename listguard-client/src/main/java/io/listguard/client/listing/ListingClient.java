@@ -170,6 +170,7 @@ public final class ListingClient {
         .setPath(key.path().toString())
         .setRecursive(options.recursive())
         .setIncludeEtags(options.includeEtags())
+        .setMarkers(options.markers())
         .setNamePrefix(options.namePrefix())
         .setStartAfter(options.startAfter())
         .setLimit(options.pageSize())

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.server.transaction.DirectoryIds;
@@ -23,6 +24,7 @@ final class RestoredDirectory {
   private final String name;
   private final String prefix;
   private final long modificationTimeMillis;
+  private final MarkerState markerState;
   private final boolean backed;
   private final RestoredPage.Builder page = RestoredPage.newBuilder();
   private int pageBytes;
@@ -36,6 +38,7 @@ final class RestoredDirectory {
     this.parent = parent;
     this.name = name;
     modificationTimeMillis = entry.getModificationTimeMillis();
+    markerState = entry.getDirectory().getMarkerState();
     prefix = parent == null ? "" : parent.prefix + name + "/";
     id = parent == null ? DirectoryIds.ROOT : 0;
     // Any other directory would need a hold to keep its backing prefix.
@@ -96,6 +99,7 @@ final class RestoredDirectory {
           .getEntryBuilder()
           .setModificationTimeMillis(modificationTimeMillis)
           .getDirectoryBuilder()
+          .setMarkerState(markerState)
           .setBackingPrefix(backed ? prefix : "");
       id = requireNonNull(parent).sendPage(creation);
     }

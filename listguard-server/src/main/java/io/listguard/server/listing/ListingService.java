@@ -84,8 +84,35 @@ public final class ListingService {
                       token.getTimestamp() == 0
                           ? readFirstPage(query, now)
                           : readNextPage(query, token.getTimestamp(), now))
+              .thenCompose(
+                  page ->
+                      request.getMarkers()
+                          ? addOwnMarker(query, page)
+                          : CompletableFuture.completedFuture(page))
               .thenCompose(page -> buildReply(path, request, token, page));
         });
+  }
+
+  private CompletableFuture<Page> addOwnMarker(PageQuery query, Page page) {
+    if (page.file()
+        || query.path().isRoot()
+        || !query.namePrefix().isEmpty()
+        || !query.startAfter().isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    return paths
+        .locate(query.path(), page.timestamp())
+        .thenCompose(
+            location ->
+                (page.listing().entryCount == 0
+                        ? CompletableFuture.completedFuture(true)
+                        : reader.hasExplicitMarker(location, page.timestamp()))
+                    .thenCompose(
+                        marked ->
+                            marked
+                                ? CompletableFuture.supplyAsync(
+                                    () -> page.prependOwnMarker(query, location), scheduler)
+                                : CompletableFuture.completedFuture(page)));
   }
 
   private PageQuery toQuery(NamespacePath path, ListRequest request, ListContinuation token) {
@@ -111,6 +138,7 @@ public final class ListingService {
         path,
         request.getRecursive(),
         request.getIncludeEtags(),
+        request.getMarkers() && request.getRecursive(),
         namePrefix,
         startAfter,
         request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit(),

@@ -2,9 +2,11 @@ package io.listguard.server.listing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.listing.ListingCursor;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.namespace.Location;
 
 /**
  * The entries of one reply, as of {@code timestamp}.
@@ -55,6 +57,20 @@ record Page(EncodedListing listing, long timestamp, boolean file, boolean trunca
       inRange = true;
     }
     return ofDirectory(writer.buildListing(), timestamp, /* truncated= */ false);
+  }
+
+  /** Returns this first page of the directory at {@code location}, within the query's limits. */
+  Page prependOwnMarker(PageQuery query, Location location) {
+    long timeMillis =
+        location instanceof Location.Directory found
+            ? found.directory().entry().getModificationTimeMillis()
+            : 0;
+    var writer = new BlockWriter(query.includeEtags());
+    writer.addEntry(
+        new BlockEntry(DirectoryMarkers.OWN_KEY.getBytes(UTF_8), 0, timeMillis, new byte[0]));
+    listing.blocks.forEach(writer::addBlock);
+    Page selected = selectFrom(writer.buildListing(), query, timestamp);
+    return ofDirectory(selected.listing, timestamp, truncated || selected.truncated);
   }
 
   String getLastKey() {

@@ -2,11 +2,16 @@ package io.listguard.server.listing;
 
 import io.listguard.protocol.NamespacePath;
 
-/** The selection of one page. Requests with equal queries can share a result. */
+/**
+ * The selection of one page. Requests with equal queries can share a result.
+ *
+ * @param omitsUnmarked whether a directory that has children and no marker gets no entry
+ */
 record PageQuery(
     NamespacePath path,
     boolean recursive,
     boolean includeEtags,
+    boolean omitsUnmarked,
     String namePrefix,
     String startAfter,
     int maxEntryCount,
@@ -19,7 +24,7 @@ record PageQuery(
 
   PageQuery withStartAfter(String key) {
     return new PageQuery(
-        path, recursive, includeEtags, namePrefix, key, maxEntryCount, maxByteCount);
+        path, recursive, includeEtags, omitsUnmarked, namePrefix, key, maxEntryCount, maxByteCount);
   }
 
   boolean isPageFull(BlockWriter page) {

@@ -5,6 +5,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.Overlay;
 import io.listguard.server.transaction.DirectoryReader;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,6 +14,7 @@ final class SnapshotReader {
   private record Key(NamespacePath path, String namePrefix, long timestamp) {}
 
   private final DirectoryReader directories;
+  private final Overlay overlay;
   private final IndexScanner scanner;
   private final MergedReader mergedReader;
   private final Cache<Key, PathContents.Merged> retained;
@@ -20,6 +22,7 @@ final class SnapshotReader {
   SnapshotReader(
       Scheduler scheduler, NamespaceService namespace, IndexScanner scanner, ListingConfig config) {
     this.scanner = scanner;
+    overlay = namespace.getOverlay();
     directories = namespace.getIndex().getDirectories();
     mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys());
     retained =
@@ -55,6 +58,10 @@ final class SnapshotReader {
                     : scanner
                         .openScan(directoryId, range, includeEtags, timestamp, entryLimit)
                         .thenApply(scan -> new PathContents.Authoritative(location, scan)));
+  }
+
+  CompletableFuture<Boolean> hasExplicitMarker(Location location, long timestamp) {
+    return overlay.hasExplicitMarker(location, timestamp);
   }
 
   private CompletableFuture<PathContents> openMerged(

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads successive pages by a depth-first traversal at one timestamp. A directory's key ends in a
@@ -124,6 +125,9 @@ final class TreeWalk {
     }
     while (!stack.isEmpty()) {
       Frame frame = stack.element();
+      if (frame.marked) {
+        frame.writeDeferredEntry();
+      }
       if (frame.nextIndex == frame.batch.size()) {
         if (frame.contents instanceof PathContents.Authoritative directory
             && directory.scan().hasNextBatch()) {
@@ -133,9 +137,11 @@ final class TreeWalk {
             && directory.nextKey() != null) {
           return frame.readRemainder(directory.nextKey()).thenApplyAsync(unused -> true, scheduler);
         }
+        frame.writeDeferredEntry();
         stack.pop();
         continue;
       }
+      frame.deferredEntry = null;
       Child child = frame.batch.get(frame.nextIndex);
       // Only a directory in which the previous page ended is in range without being above it.
       if (child.compareKeyTo(frame.startAfterKey) > 0) {
@@ -148,7 +154,9 @@ final class TreeWalk {
           stack.forEach(Frame::retainContents);
           break;
         }
-        writeEntry(frame.keyPrefix, child.entry());
+        if (!query.omitsUnmarked() || child.directory() == null) {
+          writeEntry(frame.keyPrefix, child.entry());
+        }
       }
       if (query.recursive() && child.directory() != null) {
         return descendInto(frame.enterSubdirectory());
@@ -229,6 +237,11 @@ final class TreeWalk {
     private int prefetchIndex;
     private int prefetchCount;
     private long entryCountAtLastDescent;
+
+    /** This directory's entry, until it is written or the first child shows it to be unneeded. */
+    private @Nullable BlockEntry deferredEntry;
+
+    private boolean marked;
 
     /** {@code keyPrefix} is this directory's key, and {@code startAfter} is relative to it. */
     Frame(NamespacePath path, byte[] keyPrefix, String namePrefix, String startAfter) {
@@ -371,8 +384,32 @@ final class TreeWalk {
       String remainder =
           startAfter.startsWith(name + "/") ? startAfter.substring(name.length() + 1) : "";
       byte[] key = Bytes.concat(keyPrefix, child.entry().key());
-      return new Frame(path.resolve(name), key, "", remainder)
-          .openLocation(locateSubdirectory(location, name, entry), prefetch);
+      var frame = new Frame(path.resolve(name), key, "", remainder);
+      Location childLocation = locateSubdirectory(location, name, entry);
+      CompletableFuture<Frame> opened = frame.openLocation(childLocation, prefetch);
+      if (!query.omitsUnmarked() || child.compareKeyTo(startAfterKey) <= 0) {
+        return opened;
+      }
+      return opened.thenCombine(
+          reader.hasExplicitMarker(childLocation, timestamp),
+          (unused, hasMarker) -> {
+            // The store may have shown the prefix, and then nothing under it.
+            if (!(frame.contents instanceof PathContents.Absent
+                || frame.contents instanceof PathContents.File)) {
+              frame.deferredEntry =
+                  new BlockEntry(key, 0, entry.getModificationTimeMillis(), new byte[0]);
+              frame.marked = hasMarker;
+            }
+            return frame;
+          });
+    }
+
+    /** The page had room for it when the traversal entered this directory. */
+    void writeDeferredEntry() {
+      if (deferredEntry != null) {
+        writeEntry(new byte[0], deferredEntry);
+        deferredEntry = null;
+      }
     }
 
     void retainContents() {

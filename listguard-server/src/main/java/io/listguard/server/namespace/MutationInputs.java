@@ -8,6 +8,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -331,15 +332,25 @@ final class MutationInputs {
   }
 
   private CompletableFuture<Boolean> isRemovable(IndexedDirectory directory) {
+    DirectoryEntry entry = directory.entry().getDirectory();
+    Removal.Kind kind = getEmptyRemovalKind(entry);
+    if (kind == Removal.Kind.EMPTIED_PARENT && entry.getMarkerState() == MarkerState.MARKED) {
+      return completedFuture(false);
+    }
     return overlay
         .isEmpty(directory, timestamp)
         .thenCompose(
             empty ->
                 empty && DirectoryIds.isBacked(directory.getId())
-                    ? records
-                        .hasProtectedMarker(directory, emptyRemovalKind, timestamp)
-                        .thenApply(found -> !found)
+? records.hasProtectedMarker(directory, kind, timestamp).thenApply(found -> !found)
                     : completedFuture(empty));
+  }
+
+  Removal.Kind getEmptyRemovalKind(DirectoryEntry directory) {
+    return emptyRemovalKind == Removal.Kind.EMPTIED_PARENT
+            && directory.getMarkerState() == MarkerState.MARKER_DELETED
+        ? Removal.Kind.EMPTY_DIRECTORY
+        : emptyRemovalKind;
   }
 
   Position getPosition(NamespacePath path) {

@@ -3,9 +3,11 @@ package io.listguard.server.namespace;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationResponse;
@@ -30,7 +32,7 @@ final class MutationPlanner {
   private final MutationInputs inputs;
   private final long timestamp;
   private final long timeMillis;
-  private final Removal.Kind emptyRemovalKind;
+
   private final List<MutationStep> steps;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
 
@@ -46,7 +48,7 @@ final class MutationPlanner {
     this.index = namespace.getIndex();
     this.transaction = transaction;
     this.steps = steps;
-    this.emptyRemovalKind =
+    Removal.Kind emptyRemovalKind =
         steps.get(0) instanceof MutationStep.Deletion step
             ? getRemovalKind(step.request().getMarkerPolicy())
             : Removal.Kind.EMPTY_DIRECTORY;
@@ -87,7 +89,7 @@ final class MutationPlanner {
       return createFile(inputs.getPosition(step.target().path()), step.request(), principal);
     }
     if (steps.get(0) instanceof MutationStep.DirectoryCreation step) {
-      return createDirectory(inputs.getPosition(step.target().path()));
+      return createDirectory(inputs.getPosition(step.target().path()), step.request());
     }
     if (steps.get(0) instanceof MutationStep.Deletion step
         && step.request().getRemovedChildNamesCount() > 0) {
@@ -123,8 +125,17 @@ final class MutationPlanner {
             });
   }
 
-  private CompletableFuture<MutationResponse> createDirectory(Position position) {
-    if (inputs.getEntry(position) != null) {
+  private CompletableFuture<MutationResponse> createDirectory(
+      Position position, CreateDirectory request) {
+    Entry existing = inputs.getEntry(position);
+    if (existing != null && request.getMarked() && request.getAcceptExisting()) {
+      if (existing.hasFile()) {
+        throw NamespaceErrors.create(ErrorCode.NOT_A_DIRECTORY, position.toPath());
+      }
+      setMarkerState(position, existing, MarkerState.MARKED);
+      return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
+    }
+    if (existing != null) {
       throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, position.toPath());
     }
     return index
@@ -137,12 +148,31 @@ final class MutationPlanner {
               PathResolver.putLink(transaction, id, slot);
               add(
                   position,
-                  Entry.newBuilder().setDirectory(DirectoryEntry.newBuilder().setDirectoryId(id)));
+                  Entry.newBuilder()
+                      .setDirectory(
+                          DirectoryEntry.newBuilder()
+                              .setDirectoryId(id)
+                              .setMarkerState(
+                                  request.getMarked()
+                                      ? MarkerState.MARKED
+                                      : MarkerState.UNMARKED)));
               return MutationResponse.newBuilder()
                   .setModificationTimeMillis(timeMillis)
                   .setCreatedDirectory(position.parent().toHandle(timestamp).setDirectoryId(id))
                   .build();
             });
+  }
+
+  private void setMarkerState(Position position, Entry entry, MarkerState state) {
+    if (entry.getDirectory().getMarkerState() != state) {
+      // Nodes cache a directory's entry until it moves.
+      recordMove(entry);
+      inputs.setEntry(
+          position,
+          entry.toBuilder()
+              .setDirectory(entry.getDirectory().toBuilder().setMarkerState(state))
+              .build());
+    }
   }
 
   private void add(Position position, Entry.Builder builder) {
@@ -176,6 +206,12 @@ final class MutationPlanner {
 
   private void delete(Position position, Delete request) {
     Entry entry = getExisting(position);
+    if (request.getMarkerPolicy() == Delete.MarkerPolicy.ANY_MARKER
+        && entry.hasDirectory()
+        && !inputs.isEmpty(entry.getDirectory())) {
+      setMarkerState(position, entry, MarkerState.MARKER_DELETED);
+      return;
+    }
     checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
     if (request.hasExpectedEtag()
         && !(entry.hasFile() && entry.getFile().getEtag().equals(request.getExpectedEtag()))) {
@@ -283,7 +319,8 @@ final class MutationPlanner {
   }
 
   private void remove(Position position, Entry entry, boolean recursive, boolean replaced) {
-    Removal.Kind directoryKind = recursive ? Removal.Kind.SUBTREE : emptyRemovalKind;
+    Removal.Kind directoryKind =
+        recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
     Removal removal =
         listener.estimateStoreTime().toRemoval(entry.hasFile() ? Removal.Kind.FILE : directoryKind);
     inputs.setTombstone(position, removal);

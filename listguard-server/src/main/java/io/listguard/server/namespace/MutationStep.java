@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
@@ -29,7 +30,8 @@ sealed interface MutationStep {
     }
   }
 
-  record DirectoryCreation(MutationInputs.Operand target) implements MutationStep {
+  record DirectoryCreation(MutationInputs.Operand target, CreateDirectory request)
+      implements MutationStep {
     @Override
     public List<MutationInputs.Operand> getOperands() {
       return List.of(target);
@@ -55,8 +57,7 @@ sealed interface MutationStep {
   static List<MutationStep> parse(MutationRequest request) {
     return switch (request.getOperationCase()) {
       case CREATE_FILE -> List.of(parse(request.getCreateFile()));
-      case CREATE_DIRECTORY ->
-          List.of(new DirectoryCreation(parseNew(request.getCreateDirectory().getTarget(), false)));
+      case CREATE_DIRECTORY -> List.of(parse(request.getCreateDirectory()));
       case RENAME -> List.of(parse(request.getRename()));
       case DELETE -> List.of(parse(request.getDelete(), /* inBatch= */ false));
       case BATCH -> parse(request.getBatch());
@@ -115,6 +116,10 @@ sealed interface MutationStep {
           "length " + file.getLength() + " does not fit object_key '" + file.getObjectKey() + "'");
     }
     return new FileCreation(parseNew(create.getTarget(), false), create);
+  }
+
+  private static MutationStep parse(CreateDirectory create) {
+    return new DirectoryCreation(parseNew(create.getTarget(), false), create);
   }
 
   private static MutationStep parse(Rename rename) {

@@ -3,8 +3,11 @@ package io.listguard.server.namespace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.transaction.ConflictException;
@@ -13,6 +16,7 @@ import io.listguard.server.transaction.DirectoryRead;
 import io.listguard.server.transaction.Index;
 import io.listguard.server.transaction.SlotKey;
 import io.listguard.server.transaction.Transaction;
+import io.listguard.server.transaction.proto.Removal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -238,6 +242,25 @@ public final class Overlay {
                 found
                     ? CompletableFuture.completedFuture(false)
                     : scanForEmptiness(directory, timestamp));
+  }
+
+  /** Returns whether the directory at {@code location} has a marker even if it has children. */
+  public CompletableFuture<Boolean> hasExplicitMarker(Location location, long timestamp) {
+    if (location instanceof Location.Unindexed unindexed) {
+      String key = unindexed.key() + "/";
+      return store
+          .forDirectory(unindexed.boundary().parent())
+          .listPage(ListRequest.ofPrefix(key).withMaxKeys(1))
+          .thenApply(page -> page.streamKeys().anyMatch(key::equals));
+    }
+    if (!(location instanceof Location.Directory found)) {
+      return completedFuture(false);
+    }
+    DirectoryEntry entry = found.directory().entry().getDirectory();
+    return entry.getMarkerState() == MarkerState.UNMARKED
+            && DirectoryIds.isBacked(entry.getDirectoryId())
+        ? listener.hasProtectedMarker(found.directory(), Removal.Kind.EMPTIED_PARENT, timestamp)
+        : completedFuture(entry.getMarkerState() == MarkerState.MARKED);
   }
 
   private CompletableFuture<Boolean> scanForEmptiness(IndexedDirectory directory, long timestamp) {

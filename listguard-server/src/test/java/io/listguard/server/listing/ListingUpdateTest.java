@@ -51,6 +51,7 @@ class ListingUpdateTest {
             NamespacePath.ROOT,
             /* recursive= */ false,
             /* includeEtags= */ true,
+            /* omitsUnmarked= */ false,
             random.nextBoolean() ? "" : generateName(random).substring(0, 1),
             random.nextBoolean() ? "" : generateName(random),
             1 << random.nextInt(13),

@@ -136,8 +136,8 @@ record GatewayCalls(S3HttpClient http) {
   }
 
   /**
-   * Reads every page. A recursive S3 listing has no directories, so they are derived from its keys:
-   * it matches the model only if no directory is empty and {@code list} has no start key.
+   * Reads every page. A recursive S3 listing has only the directories with markers, so the others
+   * are derived from its keys: it matches the model only if {@code list} has no start key.
    */
   Result listObjects(Call.ListDirectory list, ListVersion version) {
     String prefix = list.path().substring(1) + "/";
@@ -187,6 +187,7 @@ record GatewayCalls(S3HttpClient http) {
   private static Iterable<ListedEntry> parseEntries(XmlElement page, String prefix) {
     List<ListedEntry> files =
         page.getChildren("Contents")
+            .filter(file -> !file.getText("Key").equals(prefix))
             .map(
                 file ->
                     new ListedEntry(
@@ -211,7 +212,9 @@ record GatewayCalls(S3HttpClient http) {
           entries.add(new ListedEntry(name.substring(0, end + 1), 0));
         }
       }
-      entries.add(file);
+      if (!name.endsWith("/")) {
+        entries.add(file);
+      }
     }
     return entries;
   }
