@@ -1,5 +1,6 @@
 package io.listguard.cli;
 
+import io.listguard.common.Setting;
 import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -69,12 +71,19 @@ final class ClusterCommand {
     Duration maxLag = Duration.ofSeconds(90);
 
     final ClusterBuilder createClusterBuilder(int storeNodeCount) {
-      if (storeNodeCount == 0) {
-        // Secrets do not belong on a command line.
-        overrides.computeIfAbsent(
-            S3Config.ACCESS_KEY.key(), key -> System.getenv("AWS_ACCESS_KEY_ID"));
-        overrides.computeIfAbsent(
-            S3Config.SECRET_KEY.key(), key -> System.getenv("AWS_SECRET_ACCESS_KEY"));
+      if (storeNodeCount == 0 && !overrides.containsKey(S3Config.CREDENTIALS_PROVIDER.key())) {
+        // Secrets do not belong on a command line. A token belongs to the keys beside it.
+        Stream.of(S3Config.ACCESS_KEY, S3Config.SECRET_KEY, S3Config.SESSION_TOKEN)
+            .filter(
+                setting ->
+                    !setting.equals(S3Config.SESSION_TOKEN)
+                        || !overrides.containsKey(S3Config.ACCESS_KEY.key()))
+            .map(Setting::key)
+            .toList()
+            .forEach(
+                key ->
+                    overrides.computeIfAbsent(
+                        key, unused -> System.getenv(S3Config.getVariable(key))));
       }
       return createBuilder().setMaxLag(maxLag);
     }

@@ -8,11 +8,12 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.common.Scheduler;
-import io.listguard.common.SettingsException;
 import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.CredentialsProviders;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,7 @@ public final class ClientBuilder {
   private @Nullable Scheduler scheduler;
   private @Nullable RpcTransport transport;
   private @Nullable ObjectStore store;
+  private @Nullable Supplier<StoreCredentials> storeCredentials;
 
   private static final class SharedScheduler {
     static final Scheduler INSTANCE =
@@ -131,6 +134,18 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Replaces the store's keys. {@code provider} may block, and is called every few seconds while
+   * the store is in use. {@link CredentialsProviders#adapt} wraps a provider of the AWS SDK.
+   */
+  public ClientBuilder storeCredentials(Supplier<StoreCredentials> provider) {
+    storeCredentials = provider;
+    return environment(
+        Map.of(
+            S3Config.getVariable(S3Config.CREDENTIALS_PROVIDER.key()),
+            provider.getClass().getName()));
+  }
+
   /** Returns a new client, which connects on its first call. */
   public ListGuardClient build() {
     List<HostAndPort> endpoints = parseEndpoints(getRequired(ENDPOINTS));
@@ -166,18 +181,21 @@ public final class ClientBuilder {
 
   private StoreConnection createStoreConnection(Scheduler clientScheduler) {
     ObjectStore shared = store;
+    Supplier<StoreCredentials> provider = storeCredentials;
     Map<String, String> environment = Map.copyOf(variables);
     return new StoreConnection(
-        () -> shared != null ? shared : openStore(environment),
+        () -> shared != null ? shared : openStore(environment, provider),
         /* owned= */ shared == null,
         clientScheduler,
         storeTimeout);
   }
 
-  private static ObjectStore openStore(Map<String, String> environment) {
+  private static ObjectStore openStore(
+      Map<String, String> environment, @Nullable Supplier<StoreCredentials> provider) {
     try {
-      return new S3ObjectStore(S3Config.fromEnvironment(environment));
-    } catch (SettingsException e) {
+      S3Config config = S3Config.fromEnvironment(environment);
+      return provider == null ? new S3ObjectStore(config) : new S3ObjectStore(config, provider);
+    } catch (IllegalArgumentException e) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT, "The client has no store: " + e.getMessage());
     }

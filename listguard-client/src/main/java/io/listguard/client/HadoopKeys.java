@@ -1,19 +1,27 @@
 package io.listguard.client;
 
 import com.google.common.collect.ImmutableMap;
+import io.listguard.objectstore.s3.S3Config;
+import java.util.Map;
 
 /** The Hadoop configuration keys that stand for a client's environment variables. */
 public final class HadoopKeys {
   public static final ImmutableMap<String, String> VARIABLES_BY_KEY =
-      ImmutableMap.of(
-          "fs.listguard.endpoints", "LISTGUARD_ENDPOINTS",
-          "fs.listguard.token", "LISTGUARD_TOKEN",
-          "fs.listguard.ca-certificate", "LISTGUARD_CA_CERTIFICATE",
-          "fs.listguard.bucket", "LISTGUARD_BUCKET",
-          "fs.listguard.store.endpoint", "LISTGUARD_STORE_ENDPOINT",
-          "fs.listguard.store.region", "AWS_REGION",
-          "fs.listguard.store.access-key", "AWS_ACCESS_KEY_ID",
-          "fs.listguard.store.secret-key", "AWS_SECRET_ACCESS_KEY");
+      ImmutableMap.<String, String>builder()
+          .put("fs.listguard.endpoints", "LISTGUARD_ENDPOINTS")
+          .put("fs.listguard.token", "LISTGUARD_TOKEN")
+          .put("fs.listguard.ca-certificate", "LISTGUARD_CA_CERTIFICATE")
+          .putAll(
+              S3Config.SETTINGS.stream()
+                  .map(
+                      setting ->
+                          Map.entry(
+                              setting.equals(S3Config.BUCKET)
+                                  ? "fs.listguard.bucket"
+                                  : "fs.listguard." + setting.key(),
+                              S3Config.getVariable(setting.key())))
+                  .toList())
+          .buildOrThrow();
 
   private HadoopKeys() {}
 }

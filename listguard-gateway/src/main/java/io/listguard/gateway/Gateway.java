@@ -9,6 +9,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.s3api.S3Server;
@@ -41,7 +42,8 @@ public final class Gateway {
             config.region(),
             settings.get(GatewaySettings.BUCKET_OWNER));
     HostAndPort address = settings.get(GatewaySettings.ADDRESS);
-    var account = new S3Server.Account(config.bucket(), config.accessKey(), config.secretKey());
+    StoreCredentials keyPair = GatewaySettings.getClientCredentials(settings);
+    var account = new S3Server.Account(config.bucket(), keyPair.accessKey(), keyPair.secretKey());
     var server =
         new S3Server(
             EventLoops.getShared(),

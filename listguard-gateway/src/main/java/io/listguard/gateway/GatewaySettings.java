@@ -3,12 +3,14 @@ package io.listguard.gateway;
 import com.google.common.collect.ImmutableList;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
+import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.rpc.TlsSettings;
 import java.util.List;
 
-/** The settings of a gateway. S3 clients sign with the store's key pair. */
+/** The settings of a gateway. */
 public final class GatewaySettings {
   public static final Setting<HostAndPort> ADDRESS =
       Setting.required("gateway.address", ValueType.ADDRESS, "Listens for S3 requests.");
@@ -34,12 +36,37 @@ public final class GatewaySettings {
           "",
           "The account id that owns the bucket. Without it, a request that names an expected owner is denied.");
 
+  public static final Setting<String> ACCESS_KEY =
+      Setting.ofString(
+          "gateway.access-key",
+          "",
+          "The access key id with which S3 clients sign. If empty, they use the store's key pair.");
+  public static final Setting<String> SECRET_KEY =
+      Setting.ofString("gateway.secret-key", "", "The secret of gateway.access-key.");
+
   public static final List<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()
-          .add(ADDRESS, ENDPOINTS, TOKEN, BUFFER_LIMIT, BUCKET_OWNER)
+          .add(ADDRESS, ENDPOINTS, TOKEN, BUFFER_LIMIT, BUCKET_OWNER, ACCESS_KEY, SECRET_KEY)
           .addAll(S3Config.SETTINGS)
           .addAll(TlsSettings.ALL)
           .build();
 
   private GatewaySettings() {}
+
+  /** Returns the key pair with which S3 clients get the rights of {@link #TOKEN}. */
+  public static StoreCredentials getClientCredentials(Settings settings) {
+    var own = new StoreCredentials(settings.get(ACCESS_KEY), settings.get(SECRET_KEY), "");
+    if (own.accessKey().isEmpty() != own.secretKey().isEmpty()) {
+      throw settings.createError(ACCESS_KEY, "must be set together with " + SECRET_KEY.key());
+    }
+    if (!own.accessKey().isEmpty()) {
+      return own;
+    }
+    StoreCredentials store = S3Config.fromSettings(settings).credentials();
+    if (store.accessKey().isEmpty() || !store.sessionToken().isEmpty()) {
+      throw settings.createError(
+          ACCESS_KEY, "missing; the store has no permanent key pair that clients could use");
+    }
+    return store;
+  }
 }

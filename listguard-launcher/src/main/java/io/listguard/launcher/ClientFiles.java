@@ -50,7 +50,9 @@ final class ClientFiles {
     variables.putAll(store.toEnvironment());
     variables.put("LISTGUARD_URI", "listguard://" + store.bucket());
     variables.put("HADOOP_CONF_DIR", directory.resolve(HADOOP_DIRECTORY).toString());
-    variables.put("AWS_EC2_METADATA_DISABLED", "true");
+    if (store.credentialsProvider().isEmpty()) {
+      variables.put("AWS_EC2_METADATA_DISABLED", "true");
+    }
     return ImmutableMap.copyOf(variables);
   }
 
@@ -78,9 +80,17 @@ final class ClientFiles {
 
   private static String formatShellScript(Map<String, String> variables) {
     // These may be left from another cluster.
-    var script =
-        new StringBuilder(
-            "unset LISTGUARD_CA_CERTIFICATE LISTGUARD_GATEWAY_ENDPOINT AWS_SESSION_TOKEN\n");
+    var script = new StringBuilder("unset LISTGUARD_CA_CERTIFICATE LISTGUARD_GATEWAY_ENDPOINT");
+    S3Config.SETTINGS.stream()
+        .map(setting -> S3Config.getVariable(setting.key()))
+        // A provider may read the user's own AWS variables.
+        .filter(
+            name ->
+                !variables.containsKey(name)
+                    && (name.startsWith("LISTGUARD_")
+                        || variables.containsKey("AWS_ACCESS_KEY_ID")))
+        .forEach(name -> script.append(' ').append(name));
+    script.append('\n');
     variables.forEach(
         (name, value) ->
             script.append("export %s='%s'\n".formatted(name, value.replace("'", "'\\''"))));

@@ -78,7 +78,8 @@ class GatewayMarkersIT {
   @EnumSource
   void eachDeleteRemovesExactlyItsKey(Origin origin) throws IOException {
     for (int seed = 0; seed < 3; seed++) {
-      String root = "single-" + origin + "/" + seed + "/";
+      String parent = "single-" + origin + seed;
+      String root = parent + "/tree/";
       List<String> keys = new ArrayList<>(createTree(root, origin));
       Collections.shuffle(keys, new Random(seed));
       while (!keys.isEmpty()) {
@@ -87,8 +88,8 @@ class GatewayMarkersIT {
             .isEqualTo(keys.contains(root));
         deleteObject(keys.remove(0));
       }
+      assertThat(fixture.client().exists("/" + parent)).isFalse();
     }
-    assertThat(fixture.client().exists("/single-" + origin)).isFalse();
   }
 
   @ParameterizedTest

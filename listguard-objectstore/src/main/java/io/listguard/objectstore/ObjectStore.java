@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A non-null {@code deadline} is a time on the store's clock, at most {@link
  * #MAX_DEADLINE_DISTANCE} ahead, and is rounded down to a second. The store rejects a request that
- * arrives later, however long the sender was paused, because the signature depends on {@code
- * deadline} and not on the sender's clock. A request that arrived in time may take effect later.
- * Stores check the deadline when the headers arrive, so it does not bound a request with a body: a
- * PUT with content, a part, a batch delete or a completion.
+ * arrives later, however long the sender was paused, because the signature's expiry depends on
+ * {@code deadline} and not on the sender's clock. A request that arrived in time may take effect
+ * later. Stores check the deadline when the headers arrive, so it does not bound a request with a
+ * body: a PUT with content, a part, a batch delete or a completion.
  *
  * <p>A store may honor, ignore or refuse the condition of a write or a delete. A false condition
  * fails with {@code PRECONDITION_FAILED}, and a refused one with {@code UNSUPPORTED}.

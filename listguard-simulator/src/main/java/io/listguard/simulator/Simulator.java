@@ -83,7 +83,7 @@ public final class Simulator {
     var account =
         new S3Server.Account(
             settings.get(S3Config.BUCKET),
-            settings.get(S3Config.ACCESS_KEY),
+            S3Config.readCredentials(settings).accessKey(),
             settings.get(S3Config.SECRET_KEY));
     var bucket = new SimulatedBucket(router, scheduler, faults, openRequestLog());
     var server =

@@ -1,5 +1,6 @@
 package io.listguard.objectstore.s3;
 
+import io.listguard.common.Units;
 import io.listguard.protocol.rpc.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -21,13 +22,19 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.resolver.DefaultAddressResolverGroup;
+import io.netty.resolver.NoopAddressResolverGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
 final class HttpConnectionPool implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 2048;
-  private static final int TIMEOUT_SECONDS = 15;
+  private static final int QUEUE_TIMEOUT_SECONDS = 15;
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -73,18 +80,26 @@ final class HttpConnectionPool implements AutoCloseable {
   private final String host;
   private final int port;
   private final @Nullable SslContext tls;
+  private final @Nullable URI proxy;
+  private final Duration idleTimeout;
   private final List<Shard> shards = new ArrayList<>();
   private final AtomicInteger rotation = new AtomicInteger();
   private volatile boolean closed;
 
-  HttpConnectionPool(URI endpoint, EventLoops eventLoops) {
+  HttpConnectionPool(S3Config config, EventLoops eventLoops) {
+    URI endpoint = config.getRequestEndpoint();
+    proxy = config.proxy().orElse(null);
+    idleTimeout = config.idleTimeout();
     boolean secure = endpoint.getScheme().equals("https");
     host = endpoint.getHost();
     port = endpoint.getPort() >= 0 ? endpoint.getPort() : secure ? 443 : 80;
     try {
       tls =
           secure
-              ? SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS").build()
+              ? SslContextBuilder.forClient()
+                  .trustManager(config.caCertificate().map(Path::toFile).orElse(null))
+                  .endpointIdentificationAlgorithm("HTTPS")
+                  .build()
               : null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -125,6 +140,15 @@ final class HttpConnectionPool implements AutoCloseable {
     }
   }
 
+  private static HttpProxyHandler createProxyHandler(URI proxy) {
+    var address = new InetSocketAddress(proxy.getHost(), proxy.getPort());
+    if (proxy.getUserInfo() == null) {
+      return new HttpProxyHandler(address);
+    }
+    String[] account = proxy.getUserInfo().split(":", 2);
+    return new HttpProxyHandler(address, account[0], account.length > 1 ? account[1] : "");
+  }
+
   private static IOException createClosedError() {
     return new IOException("the client is closed");
   }
@@ -143,7 +167,7 @@ final class HttpConnectionPool implements AutoCloseable {
     void dispatchWaiting() {
       while (!waiting.isEmpty()) {
         long waitedNanos = System.nanoTime() - waiting.element().startNanos;
-        if (closed || waitedNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
+        if (closed || waitedNanos > TimeUnit.SECONDS.toNanos(QUEUE_TIMEOUT_SECONDS)) {
           var cause = closed ? createClosedError() : new IOException("all connections are busy");
           waiting.remove().listener.onFailure(cause, /* sent= */ false);
         } else if (!idle.isEmpty()) {
@@ -179,6 +203,10 @@ final class HttpConnectionPool implements AutoCloseable {
               .option(
                   ChannelOption.RECVBUF_ALLOCATOR,
                   new AdaptiveRecvByteBufAllocator(4096, 16_384, MAX_READ_BYTES))
+              .resolver(
+                  proxy == null
+                      ? DefaultAddressResolverGroup.INSTANCE
+                      : NoopAddressResolverGroup.INSTANCE)
               .handler(createInitializer())
               .connect(host, port);
       if (attempt.cause() != null) {
@@ -201,6 +229,9 @@ final class HttpConnectionPool implements AutoCloseable {
       return new ChannelInitializer<>() {
         @Override
         protected void initChannel(Channel channel) {
+          if (proxy != null) {
+            channel.pipeline().addLast(createProxyHandler(proxy));
+          }
           if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
           }
@@ -208,7 +239,11 @@ final class HttpConnectionPool implements AutoCloseable {
               .pipeline()
               .addLast(
                   new IdleStateHandler(
-                      /* observeOutput= */ true, 0, 0, TIMEOUT_SECONDS, TimeUnit.SECONDS),
+                      /* observeOutput= */ true,
+                      0,
+                      0,
+                      idleTimeout.toNanos() / 2,
+                      TimeUnit.NANOSECONDS),
                   new HttpClientCodec(4096, 65_536, MAX_READ_BYTES),
                   Connection.this);
         }
@@ -257,7 +292,7 @@ final class HttpConnectionPool implements AutoCloseable {
       // The first event ignores a slow write's progress, so a request fails only at the second.
       if (event instanceof IdleStateEvent idle
           && (exchange == null || (!idle.isFirst() && context.channel().config().isAutoRead()))) {
-        abort(new IOException("no response for " + 2 * TIMEOUT_SECONDS + " s"));
+        abort(new IOException("no response for " + Units.formatDuration(idleTimeout)));
       }
     }
 

@@ -3,6 +3,7 @@ package io.listguard.objectstore.s3;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Longs;
 import io.listguard.objectstore.ObjectStore;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -16,18 +17,25 @@ import java.time.Instant;
 /**
  * Encodes requests and signs them with AWS Signature Version 4.
  *
- * <p>Invariant: the signature of a request with a deadline does not depend on the local clock.
+ * <p>Invariant: the expiry of a request with a deadline does not depend on the local clock.
  */
 final class RequestSigner {
-  /** Long enough that the signing time of every permitted deadline is in the store's past. */
+  /** Credentials, and their cached signing key. */
+  record Key(StoreCredentials credentials, SignatureV4 signer) {
+    Key(StoreCredentials credentials) {
+      this(credentials, new SignatureV4(credentials.secretKey()));
+    }
+  }
+
+  /** Bounds a signature's age if the local clock is far behind. */
   private static final Duration VALIDITY = ObjectStore.MAX_DEADLINE_DISTANCE.multipliedBy(2);
 
   private final S3Config config;
-  private final SignatureV4 signer;
+  private final String authority;
 
   RequestSigner(S3Config config) {
     this.config = config;
-    this.signer = new SignatureV4(config.secretKey());
+    authority = config.getRequestEndpoint().getRawAuthority();
   }
 
   String encodePath(String key) {
@@ -37,13 +45,25 @@ final class RequestSigner {
   }
 
   /** Adds the signature to {@code request} and returns its HTTP form. */
-  FullHttpRequest signRequest(S3Request request, Instant now) {
-    request.addHeader("host", config.endpoint().getRawAuthority());
-    String path = encodePath(request.key);
+  FullHttpRequest signRequest(S3Request request, Key key, Instant now) {
+    request.addHeader("host", authority);
+    String path =
+        config.addressing() == S3Config.Addressing.PATH
+            ? encodePath(request.key)
+            : "/" + SignatureV4.PATH_ESCAPER.escape(request.key);
     if (request.deadline == null) {
-      signInHeader(request, path, signer.formatTime(now));
+      signInHeader(request, key, path, key.signer().formatTime(now));
     } else {
-      signInQuery(request, path, signer.formatTime(request.deadline.minus(VALIDITY)));
+      // A bucket policy may limit the age of a signature, so it is dated now.
+      long validSeconds =
+          Longs.constrainToRange(
+              request.deadline.getEpochSecond() - now.getEpochSecond(), 1, VALIDITY.toSeconds());
+      signInQuery(
+          request,
+          key,
+          path,
+          key.signer().formatTime(request.deadline.minusSeconds(validSeconds)),
+          validSeconds);
     }
     var encoded =
         new DefaultFullHttpRequest(
@@ -60,32 +80,38 @@ final class RequestSigner {
     return encoded;
   }
 
-  private void signInHeader(S3Request request, String path, String time) {
+  private void signInHeader(S3Request request, Key key, String path, String time) {
     String payloadHash = Hashing.sha256().hashBytes(request.body.duplicate()).toString();
     request
         .addHeader("x-amz-content-sha256", payloadHash)
         .addHeader("x-amz-date", time)
-        .addHeader("x-amz-security-token", Strings.emptyToNull(config.sessionToken()));
+        .addHeader("x-amz-security-token", Strings.emptyToNull(key.credentials().sessionToken()));
     request.addHeader(
         "authorization",
-        (SignatureV4.ALGORITHM + " Credential=" + config.accessKey() + "/" + getScope(time))
+        (SignatureV4.ALGORITHM
+                + " Credential="
+                + key.credentials().accessKey()
+                + "/"
+                + getScope(time))
             + (", SignedHeaders=" + joinHeaderNames(request))
-            + (", Signature=" + computeSignature(request, path, payloadHash, time)));
+            + (", Signature=" + computeSignature(request, key, path, payloadHash, time)));
   }
 
-  private void signInQuery(S3Request request, String path, String time) {
+  private void signInQuery(
+      S3Request request, Key key, String path, String time, long validSeconds) {
     if (request.body.hasRemaining()) {
       request.addHeader("content-md5", computeContentMd5(request.body));
     }
     request
         .addParameter("X-Amz-Algorithm", SignatureV4.ALGORITHM)
-        .addParameter("X-Amz-Credential", config.accessKey() + "/" + getScope(time))
+        .addParameter("X-Amz-Credential", key.credentials().accessKey() + "/" + getScope(time))
         .addParameter("X-Amz-Date", time)
-        .addParameter("X-Amz-Expires", VALIDITY.toSeconds())
-        .addParameter("X-Amz-Security-Token", Strings.emptyToNull(config.sessionToken()))
+        .addParameter("X-Amz-Expires", validSeconds)
+        .addParameter("X-Amz-Security-Token", Strings.emptyToNull(key.credentials().sessionToken()))
         .addParameter("X-Amz-SignedHeaders", joinHeaderNames(request));
     request.addParameter(
-        "X-Amz-Signature", computeSignature(request, path, SignatureV4.UNSIGNED_PAYLOAD, time));
+        "X-Amz-Signature",
+        computeSignature(request, key, path, SignatureV4.UNSIGNED_PAYLOAD, time));
   }
 
   @SuppressWarnings("deprecation") // S3 prescribes MD5.
@@ -93,11 +119,12 @@ final class RequestSigner {
     return BaseEncoding.base64().encode(Hashing.md5().hashBytes(body.duplicate()).asBytes());
   }
 
-  private String computeSignature(S3Request request, String path, String payloadHash, String time) {
+  private String computeSignature(
+      S3Request request, Key key, String path, String payloadHash, String time) {
     String requestHash =
         SignatureV4.hashRequest(
             request.method.name(), path, request.parameters, request.headers, payloadHash);
-    return signer.computeSignature(SignatureV4.ALGORITHM, time, getScope(time), requestHash);
+    return key.signer().computeSignature(SignatureV4.ALGORITHM, time, getScope(time), requestHash);
   }
 
   private static String joinHeaderNames(S3Request request) {

@@ -8,10 +8,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 
 /**
  * Buffers a response and turns it into a result or an {@link ObjectStoreException}.
@@ -20,6 +22,9 @@ import java.util.function.BiFunction;
  */
 class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  private static final Pattern TOKEN_ERRORS =
+      Pattern.compile("ExpiredToken|InvalidToken|TokenRefreshRequired|InvalidAccessKeyId");
 
   final S3Request request;
   final CompletableFuture<T> result = new CompletableFuture<>();
@@ -108,11 +113,25 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
     return request.isConditionalMutation() ? Kind.UNSUPPORTED : Kind.REJECTED;
   }
 
-  private static Kind classifyDenial(String error) {
-    if (error.startsWith("RequestTimeTooSkewed")) {
+  /** The reply to a HEAD has no error code. */
+  final boolean mayHaveRefusedToken() {
+    return (status == 400 || status == 403)
+        && (request.method.equals(HttpMethod.HEAD)
+            || TOKEN_ERRORS.matcher(describeBody()).lookingAt());
+  }
+
+  private Kind classifyDenial(String error) {
+    if (error.startsWith("RequestTimeTooSkewed")
+        || error.matches("(?s).*not (yet valid|valid yet).*")) {
       return Kind.UNAVAILABLE; // The next attempt is signed with the store's time.
     }
-    return error.contains("Request has expired") ? Kind.EXPIRED : Kind.REJECTED;
+    // Ceph gives no reason.
+    Long storeMillis = headers.getTimeMillis("date");
+    boolean late =
+        request.deadline != null
+            && storeMillis != null
+            && storeMillis / 1000 >= request.deadline.getEpochSecond();
+    return late || error.contains("Request has expired") ? Kind.EXPIRED : Kind.REJECTED;
   }
 
   private Kind classifyAbsence(String error) {

@@ -77,7 +77,7 @@ final class S3Format {
 
   static UploadPage parseUploadPage(XmlElement result) {
     UnaryOperator<String> keyDecoder = getKeyDecoder(result);
-    return new UploadPage(
+    List<UploadPage.PendingUpload> uploads =
         result
             .getChildren("Upload")
             .map(
@@ -86,12 +86,19 @@ final class S3Format {
                         new MultipartUpload(
                             keyDecoder.apply(upload.getText("Key")), upload.getText("UploadId")),
                         parseInitiated(upload)))
-            .toList(),
-        isLastPage(result)
-            ? null
-            : new MultipartUpload(
-                keyDecoder.apply(result.getText("NextKeyMarker")),
-                result.getText("NextUploadIdMarker")));
+            .toList();
+    if (isLastPage(result)) {
+      return new UploadPage(uploads, null);
+    }
+    String nextKey = result.findText("NextKeyMarker");
+    if (nextKey == null || nextKey.isEmpty()) {
+      // Swift and SeaweedFS omit it.
+      checkArgument(!uploads.isEmpty(), "a truncated page has no upload and no NextKeyMarker");
+      return new UploadPage(uploads, uploads.get(uploads.size() - 1).upload());
+    }
+    return new UploadPage(
+        uploads,
+        new MultipartUpload(keyDecoder.apply(nextKey), result.getText("NextUploadIdMarker")));
   }
 
   /** SeaweedFS omits the date. */

@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Strings;
+import com.google.common.base.Ticker;
 import com.google.common.math.LongMath;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.CopySource;
@@ -37,23 +38,52 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link ObjectStore} over the S3 protocol. */
 public final class S3ObjectStore implements ObjectStore {
+  private final S3Config config;
+  private final RequestSigner.Key fixedKey;
+  private final @Nullable CredentialsCache credentials;
   private final RequestSigner signer;
   private final HttpConnectionPool connections;
 
   /** The store's clock minus ours, as of the last refusal. It keeps signatures valid under skew. */
   private volatile long clockOffsetMillis;
 
+  /** Whether the store has refused a body for its missing digest, as under Object Lock. */
+  private volatile boolean requiresDigest;
+
   public S3ObjectStore(S3Config config) {
-    this(config, EventLoops.getShared());
+    this(config, EventLoops.getShared()); }
+
+public S3ObjectStore(S3Config config, EventLoops eventLoops) { this(config, eventLoops, config.credentialsProvider().isEmpty()
+            ? null
+            : CredentialsProviders.load(config.credentialsProvider()));
   }
 
-  public S3ObjectStore(S3Config config, EventLoops eventLoops) {
+  /** {@code provider} replaces the credentials of {@code config}. It may block. */
+  public S3ObjectStore(S3Config config, Supplier<StoreCredentials> provider) { this(config, EventLoops.getShared(), provider); }
+
+private S3ObjectStore(S3Config config, EventLoops eventLoops, @Nullable Supplier<StoreCredentials> provider) {
+    this.config = config;
+    fixedKey = new RequestSigner.Key(config.credentials());
+    credentials = provider == null ? null : new CredentialsCache(provider, Ticker.systemTicker());
     signer = new RequestSigner(config);
-    connections = new HttpConnectionPool(config.endpoint(), eventLoops);
+    connections = new HttpConnectionPool(config, eventLoops);
+  }
+
+  private Map<String, String> formatAttributes(ObjectMetadata metadata) {
+    return AttributeFormat.toHeaders(
+        config.encryption().isEmpty() || metadata.headers().containsKey(ObjectMetadata.ENCRYPTION)
+            ? metadata
+            : metadata.withHeaders(
+                Map.of(
+                    ObjectMetadata.ENCRYPTION,
+                    config.encryption(),
+                    ObjectMetadata.ENCRYPTION + "-aws-kms-key-id",
+                    config.kmsKeyId())));
   }
 
   /** With an empty key, the request would create or delete the bucket. */
@@ -71,20 +101,36 @@ public final class S3ObjectStore implements ObjectStore {
       @Nullable Instant deadline,
       WriteMode mode) {
     return sendContent(
-        createRequest(PUT, key, deadline)
-            .setWriteMode(mode)
-            .addHeaders(AttributeFormat.toHeaders(metadata)),
+        () ->
+            createRequest(PUT, key, deadline)
+                .setWriteMode(mode)
+                .addHeaders(formatAttributes(metadata)),
         content);
   }
 
-  private CompletableFuture<String> sendContent(S3Request request, ByteBuffer content) {
-    if (request.headers.containsKey(ObjectMetadata.LOCK_MODE)
+  private CompletableFuture<String> sendContent(
+      Supplier<S3Request> requestFactory, ByteBuffer content) {
+    S3Request request = requestFactory.get();
+    ByteBuffer body = content.slice();
+    if (requiresDigest
+        || request.headers.containsKey(ObjectMetadata.LOCK_MODE)
         || request.headers.containsKey(ObjectMetadata.LEGAL_HOLD)) {
       // S3 locks an object only if its request has a digest.
       request.addHeader("content-md5", RequestSigner.computeContentMd5(content));
     }
-    return sendForHeaders(
-        request.setBody(content), headers -> S3Format.unquoteEtag(headers.get("etag")));
+    return Futures.recover(
+        sendForHeaders(request.setBody(body), headers -> S3Format.unquoteEtag(headers.get("etag"))),
+        ObjectStoreException.class,
+        failure -> {
+          if (failure.isTransient()
+              || request.headers.containsKey("content-md5")
+              || !String.valueOf(failure.getMessage())
+                  .matches("(?is).* failed: 400 .*Content-MD5.*")) {
+            throw failure;
+          }
+          requiresDigest = true;
+          return sendContent(requestFactory, body);
+        });
   }
 
   @Override
@@ -153,11 +199,16 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
+    // A start below the prefix selects nothing, and SeaweedFS answers it with wrong keys.
+    boolean startsBelow =
+        request.prefix().startsWith(request.startAfter())
+            && !request.prefix().equals(request.startAfter());
     return sendForXml(
         createListRequest(request.prefix())
             .addParameter("list-type", 2)
             .addParameter("delimiter", Strings.emptyToNull(request.delimiter()))
-            .addParameter("start-after", Strings.emptyToNull(request.startAfter()))
+            .addParameter(
+                "start-after", startsBelow ? null : Strings.emptyToNull(request.startAfter()))
             .addParameter("continuation-token", request.continuationToken())
             .addParameter("max-keys", request.maxKeys()),
         S3Format::parseListPage);
@@ -183,7 +234,7 @@ public final class S3ObjectStore implements ObjectStore {
             .addHeader(
                 "x-amz-tagging-directive",
                 metadata.headers().containsKey(ObjectMetadata.TAGGING) ? "REPLACE" : null)
-            .addHeaders(AttributeFormat.toHeaders(metadata)),
+            .addHeaders(formatAttributes(metadata)),
         source);
   }
 
@@ -264,7 +315,7 @@ public final class S3ObjectStore implements ObjectStore {
     return sendForXml(
         createRequest(POST, key, deadline)
             .addParameter("uploads", "")
-            .addHeaders(AttributeFormat.toHeaders(metadata)),
+            .addHeaders(formatAttributes(metadata)),
         result -> new MultipartUpload(key, result.getText("UploadId")));
   }
 
@@ -278,7 +329,7 @@ public final class S3ObjectStore implements ObjectStore {
   public CompletableFuture<UploadedPart> uploadPart(
       MultipartUpload upload, int partNumber, ByteBuffer content, @Nullable Instant deadline) {
     return sendContent(
-            createUploadRequest(PUT, upload, deadline).addParameter("partNumber", partNumber),
+            () -> createUploadRequest(PUT, upload, deadline).addParameter("partNumber", partNumber),
             content)
         .thenApply(etag -> new UploadedPart(partNumber, etag));
   }
@@ -325,7 +376,27 @@ public final class S3ObjectStore implements ObjectStore {
           .addParameter("key-marker", startAfter.key())
           .addParameter("upload-id-marker", startAfter.uploadId());
     }
-    return sendForXml(request, S3Format::parseUploadPage);
+    return sendForXml(request, S3Format::parseUploadPage)
+        .thenCompose(
+            page ->
+                startAfter == null
+                        && prefix.endsWith("/")
+                        && page.uploads().isEmpty()
+                        && page.nextStartAfter() == null
+                    ? findUploadsWithoutPrefix(prefix)
+                    : completedFuture(page));
+  }
+
+  /** MinIO takes a prefix for an exact key, and without one returns all uploads in one page. */
+  private CompletableFuture<UploadPage> findUploadsWithoutPrefix(String prefix) {
+    return listUploads("", null)
+        .thenApply(
+            page ->
+                new UploadPage(
+                    page.uploads().stream()
+                        .filter(pending -> pending.upload().key().startsWith(prefix))
+                        .toList(),
+                    null));
   }
 
   @Override
@@ -346,9 +417,32 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   private <T> CompletableFuture<T> send(ResponseReader<T> reader) {
+    CredentialsCache cache = credentials;
+    if (cache == null) {
+      return sendSigned(reader, fixedKey);
+    }
+    return cache
+        .getKey()
+        .thenCompose(
+            key ->
+                Futures.recover(
+                    sendSigned(reader, key),
+                    ObjectStoreException.class,
+                    failure -> {
+                      if (key.credentials().sessionToken().isEmpty()
+                          || !reader.mayHaveRefusedToken()) {
+                        throw failure;
+                      }
+                      cache.invalidate(key);
+                      throw new ObjectStoreException(
+                          Kind.UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
+                    }));
+  }
+
+  private <T> CompletableFuture<T> sendSigned(ResponseReader<T> reader, RequestSigner.Key key) {
     try {
       Instant now = Instant.now().plusMillis(clockOffsetMillis);
-      connections.sendRequest(signer.signRequest(reader.request, now), reader);
+      connections.sendRequest(signer.signRequest(reader.request, key, now), reader);
     } catch (IllegalArgumentException e) {
       return CompletableFuture.failedFuture(
           new ObjectStoreException(

@@ -159,7 +159,9 @@ record Pruner(ReconcilerContext context) {
                     StoreRecords.NO_CUTOFF,
                     object -> !tombstone.hides(object) && KeySightings.isPath(object.key()))
             : completedFuture(false))
-        .thenApply(visible -> visible ? Optional.empty() : Optional.of(prefix));
+        .thenCompose(
+            visible -> visible ? completedFuture(false) : context.filter().hasObject(prefix))
+        .thenApply(hidden -> hidden ? Optional.of(prefix) : Optional.empty());
   }
 
   private CompletableFuture<List<Tombstone>> findUnreadable(List<Tombstone> tombstones) {

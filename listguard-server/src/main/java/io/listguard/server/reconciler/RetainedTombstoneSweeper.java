@@ -56,8 +56,7 @@ record RetainedTombstoneSweeper(
             Futures.runAll(
                 prefixes,
                 row ->
-                    filter
-                        .hasHiddenObject(Schema.getRetainedKey(row))
+                    isPrefixNeeded(Schema.getRetainedKey(row))
                         .thenAccept(
                             found -> {
                               if (!found) {
@@ -65,6 +64,21 @@ record RetainedTombstoneSweeper(
                               }
                             })))
         .thenCompose(unused -> changes.commit());
+  }
+
+  /** SeaweedFS, and MinIO with versions, go on listing a common prefix that has no object. */
+  private CompletableFuture<Boolean> isPrefixNeeded(String prefix) {
+    return filter
+        .hasObject(prefix)
+        .thenCompose(
+            occupied ->
+                occupied
+                    ? filter.hasHiddenObject(prefix)
+                    : probe
+                        .observeKeys(
+                            Schema.getParentPrefix(prefix.substring(0, prefix.length() - 1)),
+                            List.of(prefix))
+                        .thenApply(observation -> observation.contains(prefix)));
   }
 
   /** Returns those of {@code rowsByKey} that hide nothing. */

@@ -222,6 +222,11 @@ final class StoreFilter {
     return findPage(prefix, LATEST_CUTOFF, (shown, visible) -> visible.size() < shown.size());
   }
 
+  /** Returns whether the store shows any object under {@code prefix}, hidden or not. */
+  CompletableFuture<Boolean> hasObject(String prefix) {
+    return findPage(prefix, StoreRecords.NO_CUTOFF, (shown, visible) -> !shown.isEmpty());
+  }
+
   private CompletableFuture<Boolean> findPage(
       String prefix,
       long cutoffSecond,

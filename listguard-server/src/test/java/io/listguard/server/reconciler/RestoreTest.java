@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.CreateDirectory;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.server.backup.BackupWriter;
@@ -138,6 +142,22 @@ class RestoreTest extends RandomWorkloadTestBase {
     }
     checkConvergence(stored);
     assertThat(readNamespace()).isEqualTo(restored);
+  }
+
+  @Test
+  void aMarkedDirectoryStaysMarked() throws IOException {
+createFiles();
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setCreateDirectory(
+                CreateDirectory.newBuilder()
+                    .setTarget(fixture.resolveTarget("/marked"))
+                    .setMarked(true)));
+    Path file = writeBackup("marked");
+    replaceCluster();
+    restoreBackup(file);
+    assertThat(fixture.lookUp(NamespacePath.parse("/marked")).getDirectory().getMarkerState())
+        .isEqualTo(DirectoryEntry.MarkerState.MARKED);
   }
 
   private void createFiles() {

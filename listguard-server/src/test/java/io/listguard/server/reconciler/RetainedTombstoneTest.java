@@ -51,6 +51,16 @@ class RetainedTombstoneTest {
   }
 
   @Test
+  void commonPrefixWithoutObjectsNeitherStopsConvergenceNorReturns() {
+    bucket.setStalePrefixes(initialObjects);
+    removeFiles();
+    fixture.world.runFor(RETENTION.multipliedBy(2));
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
+    assertThat(fixture.getLagViolationCount()).isZero();
+    fixture.assertConvergesTo(Map.of("d/b2", "d/b", "d/keep", "d/keep"));
+  }
+
+  @Test
   void staleListingShowsNoDeletedFileAndRaisesTheAlarm() {
     removeFiles();
     fixture.world.runFor(RETENTION.multipliedBy(9).dividedBy(10));

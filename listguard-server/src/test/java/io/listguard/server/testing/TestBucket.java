@@ -46,6 +46,7 @@ public final class TestBucket {
   private final Map<String, Duration> listingDelays = new HashMap<>();
   private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
   private List<ObjectSummary> staleObjects = List.of();
+  private boolean onlyStalePrefixes;
   private boolean faulty;
   private double delayRate;
   private long lastDelayEndNanos;
@@ -102,6 +103,12 @@ public final class TestBucket {
     staleObjects = objects;
   }
 
+  /** Makes the stale objects show only as common prefixes, as deleted versions do on MinIO. */
+  public void setStalePrefixes(List<ObjectSummary> objects) {
+    staleObjects = objects;
+    onlyStalePrefixes = true;
+  }
+
   private ListPage addStaleObjects(ListRequest request, ListPage page) {
     if (staleObjects.isEmpty() || page.nextContinuationToken() != null) {
       return page;
@@ -114,10 +121,10 @@ public final class TestBucket {
       if (key.startsWith(request.prefix()) && key.compareTo(request.startAfter()) > 0) {
         int slash =
             request.delimiter().isEmpty() ? -1 : key.indexOf('/', request.prefix().length());
-        if (slash < 0) {
-          objects.putIfAbsent(key, object);
-        } else {
+        if (slash >= 0) {
           prefixes.add(key.substring(0, slash + 1));
+        } else if (!onlyStalePrefixes) {
+          objects.putIfAbsent(key, object);
         }
       }
     }
