@@ -1,6 +1,7 @@
 package io.listguard.cli;
 
 import io.listguard.common.Setting;
+import io.listguard.common.Settings;
 import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
@@ -119,8 +120,13 @@ final class ClusterCommand {
                     System.err.println(
                         "Ignoring " + name + ": the cluster exists, so only --set applies."));
       }
+      ClusterBuilder builder = createClusterBuilder(storeNodeCount);
+      if (storeNodeCount == 0 && !LocalCluster.exists(directory)) {
+        StoreCommand.checkStore(
+            S3Config.fromSettings(Settings.of("--set", overrides)), maxLag, /* quick= */ true);
+      }
       LocalCluster cluster =
-          createClusterBuilder(storeNodeCount)
+          builder
               .setIndexNodeCount(indexNodeCount)
               .setStoreNodeCount(storeNodeCount)
               .setGatewayCount(gatewayCount)

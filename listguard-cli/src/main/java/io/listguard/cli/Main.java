@@ -34,6 +34,7 @@ import picocli.CommandLine.Command;
       FsckCommand.class,
       ExplainCommand.class,
       StatusCommand.class,
+      StoreCommand.class,
       NodeCommand.class,
       TokenCommand.class,
       BackupCommand.class,

@@ -95,6 +95,23 @@ class CommandLineIT {
   }
 
   @Test
+  void storeCheckAcceptsTheSimulatorAndRefusesAWrongSecret() throws IOException {
+    assertThat(readOutput("listguard store check --max-lag 10s"))
+        .containsPattern("signature expiry +ok")
+        .containsPattern("listing order +ok")
+        .containsPattern("write conditions +warning");
+    assertFailure("AWS_SECRET_ACCESS_KEY=wrong listguard store check", 1, "would not hold");
+    assertFailure(
+"""
+AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-nodes 0 \\
+  --set store.endpoint="$LISTGUARD_STORE_ENDPOINT" --set store.bucket="$LISTGUARD_BUCKET"
+""",
+        1,
+        "would not hold");
+    assertThat(directory.resolve("refused")).doesNotExist();
+  }
+
+  @Test
   void writesCommitsListsReadsAndDeletesUnusualNames() throws IOException {
     assertThat(
             readOutput(

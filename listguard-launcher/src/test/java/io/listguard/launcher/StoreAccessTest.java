@@ -1,7 +1,4 @@
 package io.listguard.launcher;
-import java.io.ByteArrayInputStream;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +9,11 @@ import com.sun.net.httpserver.HttpsServer;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
-import io.listguard.protocol.rpc.Tls;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
@@ -49,7 +48,11 @@ class StoreAccessTest {
     Files.writeString(directory.resolve("ca.pem"), authority.getIdentity().certificate());
     var tls =
         (JdkSslContext)
-            SslContextBuilder.forServer(new ByteArrayInputStream(identity.certificate().getBytes(UTF_8)), new ByteArrayInputStream(identity.privateKey().getBytes(UTF_8))).sslProvider(SslProvider.JDK).build();
+            SslContextBuilder.forServer(
+                    new ByteArrayInputStream(identity.certificate().getBytes(UTF_8)),
+                    new ByteArrayInputStream(identity.privateKey().getBytes(UTF_8)))
+                .sslProvider(SslProvider.JDK)
+                .build();
     server = HttpsServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
     server.createContext(

@@ -406,6 +406,13 @@ private S3ObjectStore(S3Config config, EventLoops eventLoops, @Nullable Supplier
         headers -> Instant.ofEpochMilli(headers.getTimeMillis("date")));
   }
 
+  /** Returns whether a delete in the bucket keeps the old version. */
+  public CompletableFuture<Boolean> isVersioned() {
+    return sendForXml(
+        new S3Request(GET, "", null).addParameter("versioning", ""),
+        result -> "Enabled".equals(result.findText("Status")));
+  }
+
   private <T> CompletableFuture<T> sendForHeaders(
       S3Request request, Function<HttpHeaders, T> parser) {
     return send(new ResponseReader<>(request, (headers, body) -> parser.apply(headers)));

@@ -146,7 +146,7 @@ class RestoreTest extends RandomWorkloadTestBase {
 
   @Test
   void aMarkedDirectoryStaysMarked() throws IOException {
-createFiles();
+    createFiles();
     fixture.applyMutation(
         MutationRequest.newBuilder()
             .setCreateDirectory(

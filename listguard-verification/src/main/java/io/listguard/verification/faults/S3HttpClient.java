@@ -95,8 +95,8 @@ final class S3HttpClient {
     SortedMap<String, String> signedHeaders = new TreeMap<>(headers);
     signedHeaders.put("x-amz-content-sha256", payloadHash);
     signedHeaders.put("x-amz-date", time);
-    if (!config.sessionToken().isEmpty()) {
-      signedHeaders.put("x-amz-security-token", config.sessionToken());
+    if (!config.credentials().sessionToken().isEmpty()) {
+      signedHeaders.put("x-amz-security-token", config.credentials().sessionToken());
     }
 
     String target =

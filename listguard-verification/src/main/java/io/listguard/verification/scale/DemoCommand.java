@@ -1,6 +1,7 @@
 package io.listguard.verification.scale;
 
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -9,7 +10,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = "demo",
     description =
-        "Run a small nightly cycle on a local cluster, and compare its readers with a direct reader of the store.")
+        "Run a small nightly cycle on a local cluster, and compare its readers with a direct reader of the store.",
+    footer =
+        "%nWith --set store.endpoint=URL --set store.bucket=NAME, it runs in that empty bucket, and leaves its objects there.")
 public final class DemoCommand extends NightlyCommand {
   private static final Set<String> FIGURE_NAMES =
       Set.of("listings_per_second", "lookups_per_second", "opens_per_second", "creates_per_second");
@@ -17,6 +20,19 @@ public final class DemoCommand extends NightlyCommand {
   public DemoCommand() {
     profile = NightlyProfile.SMALL;
     awaitConverged = true;
+  }
+
+  @Override
+  boolean supportsExternalStore() {
+    return true;
+  }
+
+  @Override
+  void runScenario(ScenarioContext context) throws IOException {
+    if (hasExternalStore()) {
+      JobParents.putExistingObjects(context);
+    }
+    super.runScenario(context);
   }
 
   @Override

@@ -59,6 +59,21 @@ final class JobParents {
         + String.join("", List.of("/year=2027", "/month=01", "/day=08").subList(0, index % 4));
   }
 
+  /** Writes one object into each directory that the simulator generates for the merged parents. */
+  static void putExistingObjects(ScenarioContext context) {
+    context.logProgress("writing the existing objects");
+    context.putObjects(
+        MERGED_COUNT * DAYS_PER_TABLE,
+        index ->
+            "/"
+                + EXISTING_OBJECTS
+                    .getDirectory(index / DAYS_PER_TABLE, index % DAYS_PER_TABLE)
+                    .prefix()
+                + "part-0",
+        index -> new byte[1]);
+    context.waitForLag();
+  }
+
   void createDirectories(ScenarioContext context) throws ListGuardException {
     if (!context.getClient().exists(getMergedPath(MERGED_COUNT - 1))) {
       throw new ViolationException(

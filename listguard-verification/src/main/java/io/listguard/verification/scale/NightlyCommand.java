@@ -230,7 +230,7 @@ public class NightlyCommand extends ScenarioCommand {
         "Wrong listings and stale reads right after a change",
         0,
         guarded.wrongListingCount + guarded.staleReadCount);
-    if (direct.wrongListingCount == 0) {
+    if (direct.wrongListingCount == 0 && !hasExternalStore()) {
       throw new ViolationException(
           Violation.Kind.INCONCLUSIVE, "A direct reader saw no anomaly, so the store did not lag");
     }

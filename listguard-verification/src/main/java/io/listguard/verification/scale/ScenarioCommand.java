@@ -6,6 +6,11 @@ import io.listguard.common.Futures;
 import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.server.NodeSettings;
 import io.listguard.verification.history.Violation;
 import io.listguard.verification.report.ReportPrinter;
 import java.io.IOException;
@@ -15,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +142,38 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return getGenerator().existingCluster ? runAndReport(null, null) : runOnNewCluster();
   }
 
+  /** Returns whether the scenario can run without the simulator. */
+  boolean supportsExternalStore() {
+    return false;
+  }
+
+  final boolean hasExternalStore() {
+    return supportsExternalStore() && settings.containsKey(S3Config.ENDPOINT.key());
+  }
+
+  /** Adds the environment's credentials to the settings, and refuses a bucket that has objects. */
+  private void prepareExternalStore() {
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    settings.forEach((key, value) -> variables.put(S3Config.getVariable(key), value));
+    S3Config config = S3Config.fromEnvironment(variables);
+    settings.putAll(config.toSettingValues());
+    settings.putIfAbsent(NodeSettings.LONGEST_REQUEST.key(), "5s");
+    try (var store = new S3ObjectStore(config)) {
+      ListPage page = store.listObjects(ListRequest.ofPrefix("").withMaxKeys(1)).join();
+      if (page.getKeyCount() > 0 || page.nextContinuationToken() != null) {
+        throw new ParameterException(
+            command.commandLine(), "The bucket " + config + " is not empty");
+      }
+    } catch (CompletionException e) {
+      throw new ParameterException(
+          command.commandLine(), String.valueOf(Futures.unwrap(e).getMessage()), e);
+    }
+  }
+
   private int runOnNewCluster() throws IOException, InterruptedException {
+    if (hasExternalStore()) {
+      prepareExternalStore();
+    }
     Path outputDirectory =
         directory == null ? Files.createTempDirectory("listguard-verify-") : directory;
     if (LocalCluster.exists(outputDirectory)) {
@@ -161,7 +198,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
     getClusterSettings().forEach(builder::set);
     settings.forEach(builder::set);
     // Clients have one endpoint, so a second store process would only add forwarding.
-    builder.setStoreNodeCount(1);
+    builder.setStoreNodeCount(hasExternalStore() ? 0 : 1);
 
     int exitStatus;
     try (DelayProxy peerProxy = peerDelay == null ? null : new DelayProxy(peerDelay);

@@ -105,7 +105,10 @@ final class ScenarioContext implements Closeable {
     barrier = new GeneratorBarrier(this, generator);
     environment = cluster == null ? generator.environment : cluster.getEnvironment();
     inspector = new ClusterInspector(environment);
-    simulator = cluster == null ? null : cluster.connectSimulator();
+    simulator =
+        cluster == null || cluster.getProcesses(ProcessRole.STORE).isEmpty()
+            ? null
+            : cluster.connectSimulator();
     clientLoops = new ClientLoops(environment, pollInterval);
     resources.register(scheduler::close);
     resources.register(clientLoops::close);
