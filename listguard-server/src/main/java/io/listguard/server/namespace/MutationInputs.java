@@ -342,7 +342,9 @@ final class MutationInputs {
         .thenCompose(
             empty ->
                 empty && DirectoryIds.isBacked(directory.getId())
-? records.hasProtectedMarker(directory, kind, timestamp).thenApply(found -> !found)
+                    ? records
+                        .hasProtectedMarker(directory, kind, timestamp)
+                        .thenApply(found -> !found)
                     : completedFuture(empty));
   }
 
