@@ -56,17 +56,25 @@ public final class S3ObjectStore implements ObjectStore {
   private volatile boolean requiresDigest;
 
   public S3ObjectStore(S3Config config) {
-    this(config, EventLoops.getShared()); }
+    this(config, EventLoops.getShared());
+  }
 
-public S3ObjectStore(S3Config config, EventLoops eventLoops) { this(config, eventLoops, config.credentialsProvider().isEmpty()
+  public S3ObjectStore(S3Config config, EventLoops eventLoops) {
+    this(
+        config,
+        eventLoops,
+        config.credentialsProvider().isEmpty()
             ? null
             : CredentialsProviders.load(config.credentialsProvider()));
   }
 
   /** {@code provider} replaces the credentials of {@code config}. It may block. */
-  public S3ObjectStore(S3Config config, Supplier<StoreCredentials> provider) { this(config, EventLoops.getShared(), provider); }
+  public S3ObjectStore(S3Config config, Supplier<StoreCredentials> provider) {
+    this(config, EventLoops.getShared(), provider);
+  }
 
-private S3ObjectStore(S3Config config, EventLoops eventLoops, @Nullable Supplier<StoreCredentials> provider) {
+  private S3ObjectStore(
+      S3Config config, EventLoops eventLoops, @Nullable Supplier<StoreCredentials> provider) {
     this.config = config;
     fixedKey = new RequestSigner.Key(config.credentials());
     credentials = provider == null ? null : new CredentialsCache(provider, Ticker.systemTicker());
