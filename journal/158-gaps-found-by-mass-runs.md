@@ -53,3 +53,4 @@ The mistake was to run only the seeds of the kind that was being fixed.
 | `throttledMassDelete...` | At most 1.6 requests a key, not 0.1. | Each key has its own DELETE (160). The throttle alone costs 1.43. |
 | `tombstoneStaysWhileStoreListsForeignObjectUnderIt` | The object precedes a recursive delete. | A write after a file's delete is now listed. |
 | the simulation's model | A marker that replaced ListGuard's own, and a write that neither LIST nor HEAD showed to a gateway delete, may stay in the bucket. | Both stay hidden, and nothing identified them for a DELETE. |
+| the same | A write within W of a rename onto its directory may stay hidden, if it is reported (1 seed in 100,000). | The dates cannot tell whether a tombstone in that directory preceded the rename. Showing the object could revive a deleted file. |

@@ -70,7 +70,7 @@ record FinalStateChecker(
     }
     return Optional.ofNullable(version)
         .map(checker.model()::getState)
-        .filter(VersionState::isUntouched)
+        .filter(state -> state.isUntouched() && !state.mayStayHidden)
         .map(state -> "'" + key + "' is hidden although no call covered " + state);
   }
 
@@ -122,6 +122,6 @@ record FinalStateChecker(
         state.isUnindexed()
             ? !checker.model().mayBeIndexed(version.key()) && hasConverged.test(version.key())
             : imported || !checker.model().mayBeIndexed(version.key());
-    return visible ? Optional.of(version.key()) : Optional.empty();
+    return visible && !state.mayStayHidden ? Optional.of(version.key()) : Optional.empty();
   }
 }

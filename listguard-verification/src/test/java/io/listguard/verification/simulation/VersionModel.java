@@ -223,6 +223,7 @@ final class VersionModel {
     occupyPath(call, destination);
     vacatePath(call, source);
     for (VersionState state : findCoveredStates(call)) {
+      state.mayStayHidden |= isConcurrent(state, call) && isUnder(state.version.key(), destination);
       for (String key : state.getPossibleKeys()) {
         if (isAtOrUnder(key, source)) {
           state.movableNanos = Math.min(state.movableNanos, call.startNanos());

@@ -35,6 +35,9 @@ final class VersionState {
   /** Whether the version may stay hidden in the bucket although its file was removed. */
   boolean mayBeKept;
 
+  /** Whether a tombstone that a rename brought to its key may go on hiding it. */
+  boolean mayStayHidden;
+
   private final Map<String, Long> sinceNanosByKey = new TreeMap<>();
   private final List<Span> endedSpans = new ArrayList<>();
   private boolean unindexed;
