@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
@@ -115,7 +116,7 @@ final class MutationCall {
     }
     CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
     CompletableFuture<Response> firstAttempt =
-        isLargeBatch
+        isLargeBatch || isUsuallyRefused()
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
@@ -129,6 +130,14 @@ final class MutationCall {
           }
           return result.getMutation();
         });
+  }
+
+  /**
+   * The gateway tries the parent of every deleted object. An optimistic refusal is planned twice.
+   */
+  private boolean isUsuallyRefused() {
+    return steps.get(0) instanceof MutationStep.Deletion step
+        && step.request().getMarkerPolicy() == Delete.MarkerPolicy.NO_MARKER;
   }
 
   private Duration getConflictTimeout() {
