@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Futures;
-import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.launcher.ClusterBuilder;
 import io.listguard.launcher.ClusterProcess;
@@ -105,9 +103,8 @@ class BackupIT {
             .setStoreNodeCount(0)
             .set("cluster.partitions", "2");
     Settings settings = old.getProcess("index-0").getSettings();
-    for (Setting<?> setting : Iterables.concat(S3Config.SETTINGS, List.of(NodeSettings.SECRET))) {
-      builder.set(setting.key(), settings.get(setting).toString());
-    }
+    settings.getTexts(S3Config.SETTINGS).forEach(builder::set);
+    settings.getTexts(List.of(NodeSettings.SECRET)).forEach(builder::set);
     return builder.start();
   }
 

@@ -114,6 +114,12 @@ public final class Settings {
     return new SettingsException(source, setting.key(), problem);
   }
 
+  /** Returns the text of each of {@code settings} that was given, by key. */
+  public Map<String, String> getTexts(Collection<? extends Setting<?>> settings) {
+    return Maps.filterKeys(
+        values, key -> settings.stream().anyMatch(setting -> setting.key().equals(key)));
+  }
+
   /** Returns a copy in which {@code setting} has the value {@code text}. */
   public Settings with(Setting<?> setting, String text) {
     return withAll(Map.of(setting.key(), text));

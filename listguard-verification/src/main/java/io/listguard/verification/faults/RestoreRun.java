@@ -6,7 +6,6 @@ import static io.listguard.verification.faults.Scenarios.sleepUpTo;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
-import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.launcher.ClusterBuilder;
@@ -115,9 +114,7 @@ final class RestoreRun {
   /** The new cluster has another size, and reaches the store without the proxies. */
   private LocalCluster createSuccessor() throws IOException {
     Settings node = cluster.getProcesses(ProcessRole.INDEX).get(0).getSettings();
-    for (Setting<?> setting : S3Config.SETTINGS) {
-      successorBuilder.set(setting.key(), node.get(setting).toString());
-    }
+    node.getTexts(S3Config.SETTINGS).forEach(successorBuilder::set);
     Settings store = cluster.getProcesses(ProcessRole.STORE).get(0).getSettings();
     return successorBuilder
         .set(
