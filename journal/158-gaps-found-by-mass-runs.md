@@ -17,6 +17,8 @@ so each run found other ones: 12 in 20,000, then 5 in 21,000, 2, 3 and 0 in 33,3
 | A file was unreadable after its directory was renamed away and back. | Only a copy looked for a replaced source. | Such files get the import's two checks. |
 | That fix made a file follow an object that had been deleted meanwhile. | The check ignored retained tombstones. | It filters the replacement. |
 | A refused rename made a later direct overwrite unreadable. | Its first attempt assumed an absent destination, and adopted the source. | No assumption if any operand's directory came from the store. |
+| An import listed a hidden object of a deleted directory, beside a later write. | The import added their subdirectory as a merged one, where the removal's row did not count yet. | The import retains the prefix first, as a prune does. |
+| Later writes under an emptied directory stayed hidden. | A delete claim waited for ever on another version of the same second, and kept the directory's tombstone. | The claim ends, and both versions stay hidden. |
 | Tags of an empty marker, and the attributes of an identical rewrite, did not follow a rename. | Both were judged by bytes alone. | Both are copied. |
 
 ## Retaining a directory's tombstone

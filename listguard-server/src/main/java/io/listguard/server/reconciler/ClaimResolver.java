@@ -494,7 +494,10 @@ final class ClaimResolver {
       Claim claim = settled.claim();
       if (finding.occupant() == Occupant.FOREIGN) {
         // An object that is not newer may be a stale answer, behind which the released one remains.
-        if (finding.getEpochSecond() > claim.getVersions().getEpochSecond()) {
+        // Within one second the order never becomes known, so both stay hidden.
+        if (finding.getEpochSecond() > claim.getVersions().getEpochSecond()
+            || (finding.getEpochSecond() == claim.getVersions().getEpochSecond()
+                && finding.getEpochSecond() <= claim.getVersions().getHiddenEpochSecond())) {
           getDecision(settled).replacedObjects.add(finding);
         } else {
           postponeForForeignObject(settled);

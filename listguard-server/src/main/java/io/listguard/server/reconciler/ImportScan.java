@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
@@ -10,6 +11,7 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.ImportTask;
+import io.listguard.server.reconciler.proto.RetainedTombstone;
 import io.listguard.server.transaction.ConflictException;
 import io.listguard.server.transaction.DirectoryReader;
 import io.listguard.server.transaction.SlotKey;
@@ -160,6 +162,7 @@ final class ImportScan {
     return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))
         .thenCompose(unused -> merged ? completedFuture(null) : removeReferencedNames(children))
         .thenCompose(unused -> removeFilteredNames(children, batch))
+        .thenCompose(unused -> merged ? completedFuture(null) : retainEarlierRemovals(children))
         .thenCompose(
             unused ->
                 token == null ? completedFuture(null) : findShadowingDirectories(children, lastKey))
@@ -170,6 +173,34 @@ final class ImportScan {
                     .run(children.size(), () -> adoptUnindexedChildren(children, batch.since(), 0)),
             context.scheduler())
         .thenCompose(unused -> reportHiddenKeys(children, listing));
+  }
+
+  /**
+   * A subdirectory is added as a merged one, so what earlier directories of its path left behind
+   * must be retained first, as the prune of their tombstones would have done.
+   */
+  private CompletableFuture<Void> retainEarlierRemovals(Map<String, Entry> children) {
+    List<String> prefixes =
+        Maps.filterValues(children, Entry::hasDirectory).keySet().stream()
+            .map(name -> prefix + name + "/")
+            .toList();
+    if (prefixes.isEmpty()) {
+      return completedFuture(null);
+    }
+    return context
+        .retained()
+        .findPrefixes(Schema.getDirectoryPrefixes(prefix))
+        .thenCompose(
+            above -> {
+              long second =
+                  above.values().stream()
+                      .mapToLong(RetainedTombstone::getEpochSecond)
+                      .max()
+                      .orElse(0);
+              return context
+                  .retained()
+                  .retainPrefixes(Maps.toMap(prefixes, unused -> second), Set.of());
+            });
   }
 
   private CompletableFuture<Void> removeFilteredNames(Map<String, Entry> children, Batch batch) {

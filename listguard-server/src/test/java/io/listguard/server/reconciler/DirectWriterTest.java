@@ -336,6 +336,35 @@ class DirectWriterTest {
   }
 
   @Test
+  void importAddsNoHiddenObjectOfADeletedDirectoryBesideALaterWrite() {
+    fixture.createDirectory("/t");
+    addObjects("t/c/e/hidden");
+    fixture.deletePath("/t");
+    fixture.createDirectory("/t");
+    fixture.world.runFor(LAG.multipliedBy(5));
+    addObjects("t/c/later");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/t"));
+
+    assertListsFor(LAG.multipliedBy(10), key -> key.contains("/e/"));
+    assertThat(fixture.listKeys()).containsExactly("t/", "t/c/", "t/c/later");
+  }
+
+  @Test
+  void overwriteInTheDeletedObjectsSecondHidesNoLaterWrite() {
+    bucket.putObject("d/f", "old");
+    bucket.putObject("d/f", "concurrent");
+    assertThat(deleteUnlisted("/d/f")).isTrue();
+    fixture.deletePath("/d/f");
+    deleteEmptyDirectory("/d", Delete.MarkerPolicy.NO_MARKER);
+    fixture.world.runFor(LAG.multipliedBy(10));
+    addObjects("d/g");
+    fixture.world.runFor(LAG.multipliedBy(5));
+
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/g");
+    assertThat(bucket.getContents()).containsEntry("d/f", "concurrent");
+  }
+
+  @Test
   void overwriteReplacesAnObjectThatIsNotListedYet() {
     addObjects("d/keep");
     bucket.putObject("d/f", "old");
