@@ -194,10 +194,14 @@ class Subtree:
             self.changed_directories.add("")
             self.client_keys.update(version.path for version in self.outcomes[0])
 
+    def is_modelled(self, key):
+        """The model has only files, and the gateway also lists the markers of empty directories."""
+        return key != self.root + "anchor" and not key.endswith("/")
+
     def check_listing(self, phase, final=False):
         start_time = time.time()
         listed = self.cluster.gateway.list_objects(self.root, self.generator.choice([2, 1000]), self.generator.choice([1, 2]))
-        objects = {key[len(self.root):]: etag for key, etag in listed if key != self.root + "anchor"}
+        objects = {key[len(self.root):]: etag for key, etag in listed if self.is_modelled(key)}
         self.counts["listings"] += 1
         self.answer_intervals.append((start_time, time.time()))
         faults = min((find_listing_faults(versions, objects, start_time, final) for versions in self.outcomes), key=len)
@@ -287,7 +291,7 @@ class Subtree:
                 if self.headers_before_restore.get(path, headers) != headers:
                     self.add_faults(phase, [("changed ETag or date", path, self.headers_before_restore[path], headers)])
             return
-        objects = {key[len(self.root):]: etag for key, etag in self.cluster.gateway.list_objects(self.root) if key != self.root + "anchor"}
+        objects = {key[len(self.root):]: etag for key, etag in self.cluster.gateway.list_objects(self.root) if self.is_modelled(key)}
         for versions in self.outcomes:
             for version in versions:
                 if any(covers_path(path, version.path) for path in self.changed_after_backup):
