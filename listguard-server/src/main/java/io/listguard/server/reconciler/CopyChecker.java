@@ -60,13 +60,42 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
             .probe()
             .limiter()
             .run(() -> writer.findLostAttributes(copy))
-            .thenApply(
+            .thenCompose(
                 lost ->
                     lost.isEmpty()
-                        ? Optional.<Rejection>empty()
-                        : Optional.of(describeLoss(copy, lost))),
+                        ? completedFuture(Optional.<Rejection>empty())
+                        : wasSourceRewritten(copy)
+                            .thenApply(
+                                rewritten ->
+                                    Optional.of(describeLoss(copy, lost))
+                                        .filter(loss -> !rewritten))),
         ObjectStoreException.class,
         failure -> completedFuture(describeFailure(copy.key(), failure)));
+  }
+
+  /**
+   * A copy starts a lag bound after the last version that its rename covers. A newer source has
+   * replaced that version with the same bytes, so its attributes are not the ones to compare.
+   */
+  private CompletableFuture<Boolean> wasSourceRewritten(ClaimAttempt copy) {
+    String sourceKey = copy.source().getObjectKey();
+    if (!StagingKeys.isNaturalKey(sourceKey)) {
+      return completedFuture(false);
+    }
+    return context
+        .probe()
+        .findHead(sourceKey)
+        .thenCombine(
+            context.probe().findHead(copy.key()),
+            (source, written) ->
+                source.isPresent()
+                    && written.isPresent()
+                    && source
+                        .get()
+                        .summary()
+                        .lastModified()
+                        .plus(context.config().lagBound())
+                        .isAfter(written.get().summary().lastModified()));
   }
 
   private static Rejection describeLoss(ClaimAttempt copy, Set<String> lostNames) {
