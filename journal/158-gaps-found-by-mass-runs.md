@@ -20,6 +20,7 @@ so each run found other ones: 12 in 20,000, then 5 in 21,000, 2, 3 and 0 in 33,3
 | An import listed a hidden object of a deleted directory, beside a later write. | The import added their subdirectory as a merged one, where the removal's row did not count yet. | The import retains the prefix first, as a prune does. |
 | Later writes under an emptied directory stayed hidden. | A delete claim waited for ever on another version of the same second, and kept the directory's tombstone. | The claim ends, and both versions stay hidden. |
 | A copy was rejected for a lost attribute, and its source kept a tombstone for 40 lag bounds (1 seed in 100,000). | The source had been rewritten with the same bytes after the rename. | A source that is less than a lag bound older than its copy is not compared. |
+| A hidden object of a renamed directory showed after a restore. | Restored rows got one timestamp, so the removal no longer preceded the prune above it. | Restored removals are backdated. |
 | Tags of an empty marker, and the attributes of an identical rewrite, did not follow a rename. | Both were judged by bytes alone. | Both are copied. |
 
 ## Retaining a directory's tombstone

@@ -22,6 +22,7 @@ import io.listguard.server.transaction.KeyBuilder;
 import io.listguard.server.transaction.Rows;
 import io.listguard.server.transaction.Table;
 import io.listguard.server.transaction.Transaction;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The reconciler's rows in a backup. They have no history, so they are read after its snapshot. */
 public final class BackupRows {
+  private static final Duration MAX_ROW_RESTORE_TIME = Duration.ofHours(1);
   private static final int PAGE_SIZE = 4096;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -177,7 +179,11 @@ public final class BackupRows {
       return completedFuture(null);
     }
     Transaction transaction = context.index().beginTransaction();
+    long now = context.index().getLatestTimestamp();
     for (RetainedKey retained : keys) {
+      // A backup has no order of its rows, so each removal counts as older than any prune above it.
+      long createdTimestamp =
+          retained.getOnlyAtPath() ? Math.max(1, now - MAX_ROW_RESTORE_TIME.toNanos()) : now;
       RowAddress address =
           retained.getOnlyAtPath()
               ? context.schema().locateRetainedAtPath(retained.getKey())
@@ -190,7 +196,7 @@ public final class BackupRows {
               .setEpochSecond(retained.getEpochSecond())
               .setVerified(retained.getVerified())
               .setOnlyAtPath(retained.getOnlyAtPath())
-              .setCreatedTimestamp(context.index().getLatestTimestamp())
+              .setCreatedTimestamp(createdTimestamp)
               .build());
     }
     return transaction.commit().thenRun(() -> {});

@@ -10,6 +10,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.CreateDirectory;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -142,6 +143,26 @@ class RestoreTest extends RandomWorkloadTestBase {
     }
     checkConvergence(stored);
     assertThat(readNamespace()).isEqualTo(restored);
+  }
+
+  @Test
+  void hiddenObjectOfARenamedDirectoryStaysHiddenUnderAnEmptiedParent() throws IOException {
+    fixture = new ReconcilerFixture(1, 200, Map.of(), store -> {});
+    fixture.createDirectory("/a");
+    fixture.createDirectory("/a/c");
+    fixture.bucket.putObject("a/c/hidden", "hidden");
+    fixture.renamePath("/a/c", "/b");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(fixture.resolveTarget("/a"))));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(15));
+    assertThat(fixture.listKeys()).containsExactly("b/");
+    Path file = writeBackup("backup");
+    replaceCluster();
+
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsOnlyKeys("b/");
   }
 
   @Test
