@@ -2,7 +2,7 @@
 
 After the fixes of 155 to 157 every reproduced case passed, and so did a few hundred seeds with direct writers. Runs of 20,000 to 33,000
 such seeds on 32 cores, and the independent check (240), still found the faults below. Each change shifts the schedule of every seed,
-so each run found other ones: 12 in 20,000, then 5 in 21,000, 2, 3 and 0 in 33,333.
+so each run found other ones: 12 in 20,000, then 5 in 21,000, 2, 3 and 0 in 33,333. Runs of 100,000 seeds of all kinds then had 1, 1 and 0 failures.
 
 | fault | cause | fix |
 | --- | --- | --- |
@@ -58,3 +58,9 @@ The mistake was to run only the seeds of the kind that was being fixed.
 | `tombstoneStaysWhileStoreListsForeignObjectUnderIt` | The object precedes a recursive delete. | A write after a file's delete is now listed. |
 | the simulation's model | A marker that replaced ListGuard's own, and a write that neither LIST nor HEAD showed to a gateway delete, may stay in the bucket. | Both stay hidden, and nothing identified them for a DELETE. |
 | the same | A write within W of a rename onto its directory may stay hidden, if it is reported (1 seed in 100,000). | The dates cannot tell whether a tombstone in that directory preceded the rename. Showing the object could revive a deleted file. |
+
+## The cost of a gateway delete
+
+The fixes made the delete of a store-only file two commits and a refused third for its parent. A caller that must delete 40 new keys within 3 s
+managed 19 to 40 on a new cluster. The parent's refusal was planned twice, first optimistically. Planning it once, the caller managed 40 in three of three runs,
+at 37 ms a delete; the cluster had served two other cases first, so a part of that gain is warmer code. Adopting and deleting in one transaction is the next step.

@@ -34,6 +34,13 @@ The 8 cores were shared, at a load average of up to 95, so the runs are short an
 | c2b1780 | `restore`, worst-case lag | 5 | 84 subtrees, 618 direct writes, 321 acknowledged calls | P10, and a stated limit |
 | c2b1780 | `direct`, conditions honored, 2% store errors | 11 | 107 subtrees, 870 direct writes, 534 acknowledged calls | P11, and a stated limit |
 | c2b1780 | the same for 45 s, with retried reads | 3 | 45 subtrees, 359 direct writes, 160 acknowledged calls | none |
+| 2ea07b8, on 32 vCPUs | `scenarios`, `spark`, `listings` | 0, 13, 6 | 25; 68 groups; 36,645 reads | none |
+| 2ea07b8 | `direct` | 11 | 101 subtrees, 837 direct writes, 550 acknowledged calls | none |
+| 2ea07b8 | `restore`, worst-case lag | 6 | 81 subtrees, 654 direct writes, 423 acknowledged calls | P12 |
+| 15f90ad | `restore`, worst-case lag, twice | 13 | 170 subtrees, 1,353 direct writes, 843 acknowledged calls | none |
+
+The rows from 2ea07b8 on were run by the author of the fixes, with one change to the programs: the gateway had begun to list the markers of empty directories,
+which the model took for unknown files. All 66 reports of the first two runs named such keys, and the model now leaves them out.
 
 ## Violations
 
@@ -47,8 +54,9 @@ The 8 cores were shared, at a load average of up to 95, so the runs are short an
 | P7 | The gateway removed a just renamed directory whose marker had content, which stayed at its old key. | Fixed. |
 | P8 | An RDD job added its rows to a partition that a SQL job had published meanwhile, because that had no `_SUCCESS`. | Fixed. |
 | P9 | `import` did not name a hidden object under a removed directory, or one that blocks a copy. | Not fixed. `fsck` and `await-converged` name them, and adoption.md now says so. |
-| P10 | An import listed a hidden object of a recursively deleted directory, once a later direct write shared a subdirectory with it. | Open at c2b1780: `delete_hidden_then_write_beside_it`. |
-| P11 | An overwrite within W of a gateway delete kept the tombstone of the removed parent. Later direct writes under it stayed hidden, also after an import, and nothing named them. | Open at c2b1780: `write_beside_hidden_overwrite`, in 28 of 40 directories. |
+| P10 | An import listed a hidden object of a recursively deleted directory, once a later direct write shared a subdirectory with it. | Fixed (158). |
+| P11 | An overwrite within W of a gateway delete kept the tombstone of the removed parent. Later direct writes under it stayed hidden, also after an import, and nothing named them. | Fixed (158). It had shown in 28 of 40 directories. |
+| P12 | After a restore, a hidden object of a renamed directory was listed at its old key. | Fixed (158). |
 
 The other stated limit that occurred: a delete that timed out just after a direct overwrite left the file unreadable until an import.
 
@@ -58,7 +66,7 @@ Every existing test that changed since c5a2355 is as strict as before, or follow
 
 - Any reported problem under a top-level name excuses unreadable and uncopied files under that whole name. That is how it missed P3.
 - The final check skips empty markers. That is how it missed P5.
-- The exemption for a write beside a rename covers the whole destination, and its row only the key of a deleted file.
+
 
 `mayBeAdopted` covered every operand of a rename or delete. Seven refused calls showed that the product does not need that, so it now covers only slow calls.
 
