@@ -18,6 +18,7 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
@@ -298,6 +299,7 @@ public final class IndexNode {
         NodeSettings.CLIENT_ADDRESS,
         RpcServer.builder(loops, signer::verifyToken)
             .setLimits(limits)
+            .setWireVersions(WireVersions.ACCEPTED_FROM_CLIENTS)
             .addService(
                 RpcService.CLIENT,
                 new BoundedRequestParser(Runtime.getRuntime().maxMemory()),

@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  * @param callId chosen by the caller and repeated in the reply
  */
 record FrameHeader(int bodyLength, int callId, int type, int partCount) {
-  static final int WIRE_VERSION = 2;
+
   static final int LENGTH = 11;
   static final int MAX_PART_COUNT = 0xffff;
   static final int MAX_BODY_LENGTH = 256 << 20;

@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Handshake;
+import io.listguard.protocol.wire.HandshakeReply;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -204,7 +205,8 @@ final class NettyChannel implements RpcChannel {
     private void sendHandshake() {
       var handshake =
           Handshake.newBuilder()
-              .setWireVersion(FrameHeader.WIRE_VERSION)
+              .setMinWireVersion(WireVersions.CURRENT.min())
+              .setMaxWireVersion(WireVersions.CURRENT.max())
               .setToken(token)
               .setControl(control)
               .build();
@@ -334,6 +336,9 @@ final class NettyChannel implements RpcChannel {
       } else if (failure != null) {
         abort(failure);
       } else {
+        checkFrame(
+            WireVersions.CURRENT.contains(HandshakeReply.parseFrom(message).getWireVersion()),
+            "the server selected a wire version that was not offered");
         established = true;
         unresponsive = false;
         new LinkedHashMap<>(calls).forEach(this::sendCall);

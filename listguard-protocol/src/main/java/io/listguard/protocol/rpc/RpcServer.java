@@ -60,6 +60,7 @@ public final class RpcServer implements AutoCloseable {
       Authenticator authenticator,
       Map<Integer, Route<?, ?>> routesByFrameType,
       RpcLimits limits,
+      WireVersions wireVersions,
       ChannelGroup connections,
       AtomicLong inFlightBytes,
       EventLoops controlLoops) {}
@@ -99,6 +100,7 @@ public final class RpcServer implements AutoCloseable {
     private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
     private EventLoops controlLoops;
     private RpcLimits limits = RpcLimits.DEFAULTS;
+    private WireVersions wireVersions = WireVersions.CURRENT;
     private @Nullable SslContext tls;
 
     private Builder(EventLoops eventLoops, Authenticator authenticator) {
@@ -118,6 +120,12 @@ public final class RpcServer implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setLimits(RpcLimits limits) {
       this.limits = limits;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setWireVersions(WireVersions wireVersions) {
+      this.wireVersions = wireVersions;
       return this;
     }
 
@@ -142,6 +150,7 @@ public final class RpcServer implements AutoCloseable {
               authenticator,
               Map.copyOf(routes),
               limits,
+              wireVersions,
               new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true),
               new AtomicLong(),
               controlLoops);

@@ -4,6 +4,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Handshake;
+import io.listguard.protocol.wire.HandshakeReply;
 import io.listguard.protocol.wire.Principal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -136,12 +137,7 @@ final class ServerConnection extends FrameReader {
 
   private void handleHandshake(FrameHeader header, Handshake handshake) {
     try {
-      if (handshake.getWireVersion() != FrameHeader.WIRE_VERSION) {
-        throw new RequestException(
-            ErrorCode.INVALID_ARGUMENT,
-            "The caller has wire version %d, but the server has %d"
-                .formatted(handshake.getWireVersion(), FrameHeader.WIRE_VERSION));
-      }
+      int wireVersion = server.wireVersions().selectVersion(WireVersions.of(handshake));
       if (server.connections().size() > server.limits().maxConnections()) {
         throw new RequestException(
             ErrorCode.OVERLOADED,
@@ -150,7 +146,7 @@ final class ServerConnection extends FrameReader {
       principal = server.authenticator().authenticate(handshake.getToken());
       limited = !principal.getIndexNode();
       handshakeTimeout.cancel(false);
-      RpcMessage<Principal> reply = RpcMessage.of(principal);
+      var reply = RpcMessage.of(HandshakeReply.newBuilder().setWireVersion(wireVersion).build());
       Runnable sendReply = () -> writer.writeFrame(FrameHeader.REPLY, header.callId(), reply);
       if (handshake.getControl() && principal.getIndexNode()) {
         moveToControlLoop(sendReply);

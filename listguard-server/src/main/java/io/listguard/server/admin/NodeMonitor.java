@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.ResourceUsage;
 import io.listguard.server.reconciler.Reconciler;
@@ -79,6 +80,7 @@ public final class NodeMonitor {
             .setUptimeSeconds(ManagementFactory.getRuntimeMXBean().getUptime() / 1000)
             .setConnectionCount(connectionCount.getAsInt())
             .setResources(resources)
+            .setMaxWireVersion(WireVersions.CURRENT.max())
             .addAllHotDirectories(hotDirectories.getReport());
     List<ReplicaStatus> groups = replicas.getStatus();
     groups.forEach(replica -> addReplica(status, replica));

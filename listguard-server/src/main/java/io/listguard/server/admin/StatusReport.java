@@ -64,13 +64,14 @@ public record StatusReport(String summary, List<Section> sections) {
             "Connections",
             "Memory",
             "Disk",
+            "Wire version",
             "Leader of"),
         status.getNodesList().stream().map(StatusReport::describeNode).toList());
   }
 
   private static List<String> describeNode(NodeStatus node) {
     if (!node.getError().isEmpty()) {
-      return createRow(node.getNodeId(), "down", "-", "-", "-", "-", "-", "-");
+      return createRow(node.getNodeId(), "down", "-", "-", "-", "-", "-", "-", "-");
     }
     List<String> groups = new ArrayList<>();
     if (node.getLeadsSequencer()) {
@@ -88,6 +89,7 @@ public record StatusReport(String summary, List<Section> sections) {
         node.getConnectionCount(),
         formatGibibytes(node.getResources().getResidentBytes()),
         formatGibibytes(node.getResources().getDiskBytes()),
+        node.getMaxWireVersion(),
         String.join(", ", groups));
   }
 

@@ -13,7 +13,12 @@ import java.nio.file.Path;
 
 /** Keeps a data directory to one process, one node, one cluster and one format version. */
 final class DataDirectory {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /**
+   * Its files need no conversion, but a build of that format would misread the rows of this one.
+   */
+  private static final int PREVIOUS_FORMAT_VERSION = 1;
 
   private DataDirectory() {}
 
@@ -28,12 +33,19 @@ final class DataDirectory {
     return lockFile;
   }
 
-  /** Writes the identity file of a new directory, or checks that of an existing one. */
+  private static String formatIdentity(int formatVersion, ReplicationConfig config) {
+    return "format=%s node=%s %s"
+        .formatted(formatVersion, config.nodeId(), config.describeCluster());
+  }
+
+  /**
+   * Writes the identity file of a new directory, or checks and upgrades that of an existing one.
+   */
   static void checkIdentity(ReplicationConfig config) throws IOException {
-    String expected =
-        "format=%s node=%s %s".formatted(FORMAT_VERSION, config.nodeId(), config.describeCluster());
+    String expected = formatIdentity(FORMAT_VERSION, config);
     Path file = config.directory().resolve("identity");
-    if (!Files.exists(file)) {
+    if (!Files.exists(file)
+        || Files.readString(file).strip().equals(formatIdentity(PREVIOUS_FORMAT_VERSION, config))) {
       DurableFiles.writeFile(file, (expected + "\n").getBytes(UTF_8));
     }
     String actual = Files.readString(file).strip();

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
 import io.listguard.protocol.rpc.AdaptiveTimeout;
 import io.listguard.protocol.rpc.RpcChannel;
+import io.listguard.protocol.rpc.RpcException;
 import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
@@ -83,8 +84,18 @@ final class Peer {
             }
             recordPing(reply, "reachable");
           },
-          failure -> recordPing(null, "unreachable: " + Futures.unwrap(failure).getMessage()));
+          failure -> recordFailure(Futures.unwrap(failure)));
     }
+  }
+
+  private void recordFailure(Throwable failure) {
+    boolean refused = !(failure instanceof RpcException);
+    String newDescription =
+        (refused ? "refusing this node: " : "unreachable: ") + failure.getMessage();
+    if (refused && !newDescription.equals(description)) {
+      LOG.warn("Node {} is {}", nodeId, newDescription);
+    }
+    recordPing(null, newDescription);
   }
 
   private void recordPing(@Nullable NodeState reply, String newDescription) {

@@ -7,6 +7,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Settings;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
@@ -40,6 +41,7 @@ final class RaftService {
     Settings settings = host.config().settings();
     this.configuredState =
         NodeState.newBuilder()
+            .setMaxWireVersion(WireVersions.CURRENT.max())
             .setZone(settings.get(ReplicationSettings.ZONE))
             .setClientAddress(
                 settings

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Futures;
 import io.listguard.common.Settings;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcHandler;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
@@ -103,7 +104,8 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
       return host;
     } catch (IOException | RuntimeException e) {
       resources.close();
-      throw new IOException(Futures.unwrap(e).getMessage() + ". " + REPAIR_ADVICE, e);
+      String advice = e instanceof RequestException ? "" : ". " + REPAIR_ADVICE;
+      throw new IOException(Futures.unwrap(e).getMessage() + advice, e);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MembershipChange;
@@ -47,6 +48,11 @@ public final class Topologies {
     return topology.getNodesList().stream()
         .filter(node -> node.getState() != NodeRecord.State.REMOVED)
         .toList();
+  }
+
+  /** Returns the latest wire version whose rows and log entries a node may write. */
+  public static int getWireVersion(Topology topology) {
+    return Math.max(topology.getWireVersion(), WireVersions.CURRENT.min());
   }
 
   /** Has no address until every active founder has reported its own, as during an upgrade. */

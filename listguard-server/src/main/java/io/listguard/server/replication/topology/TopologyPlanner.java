@@ -58,6 +58,7 @@ public final class TopologyPlanner {
     var planner = new TopologyPlanner(current, reachableNodes);
     planner.finishMoves();
     planner.updateNodes();
+    planner.raiseWireVersion();
     planner.startMoves();
     if (planner.countMoves() == 0) {
       planner.balanceLeaders();
@@ -103,6 +104,20 @@ public final class TopologyPlanner {
       if (node.getState() == NodeRecord.State.LEAVING && !usedIds.contains(node.getId())) {
         node.setState(NodeRecord.State.REMOVED);
       }
+    }
+  }
+
+  /** A member that is down may return with its earlier build, so it holds the version back. */
+  private void raiseWireVersion() {
+    Topology current = topology.build();
+    int commonVersion =
+        Topologies.listNodes(current).stream()
+            .map(node -> reachableNodes.getOrDefault(node.getId(), NodeState.getDefaultInstance()))
+            .mapToInt(NodeState::getMaxWireVersion)
+            .min()
+            .orElse(0);
+    if (commonVersion > Topologies.getWireVersion(current)) {
+      topology.setWireVersion(commonVersion);
     }
   }
 

@@ -3,6 +3,7 @@ package io.listguard.server.replication.topology;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.Endpoints;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.proto.Topology;
@@ -56,9 +57,19 @@ public final class TopologyStore {
       if (!stored.equals(addChecksum(stored.getTopology()))) {
         throw new InvalidProtocolBufferException("Wrong checksum");
       }
+      checkWireVersion(stored.getTopology());
       current = new Version(stored.getTopology());
     } catch (InvalidProtocolBufferException e) {
       throw new IOException(file + " is corrupt", e);
+    }
+  }
+
+  private static void checkWireVersion(Topology topology) {
+    if (topology.getWireVersion() > WireVersions.CURRENT.max()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The cluster was upgraded to wire version %d, but this build has %s. Upgrade this node"
+              .formatted(topology.getWireVersion(), WireVersions.CURRENT));
     }
   }
 
@@ -93,6 +104,7 @@ public final class TopologyStore {
               .formatted(get().getFounderIdsList(), offered.getFounderIdsList()));
     }
     if (isNewer) {
+      checkWireVersion(offered);
       try {
         DurableFiles.writeFile(file, addChecksum(offered).toByteArray());
       } catch (IOException e) {
