@@ -5,11 +5,11 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.storage.RowBatchCodec;
 import io.listguard.server.storage.RowStore;
 import io.listguard.server.storage.StorageEngine;
-import io.listguard.server.transaction.proto.DirectWrite;
-import io.listguard.server.transaction.proto.NamedSlot;
-import io.listguard.server.transaction.proto.ShardQuery;
-import io.listguard.server.transaction.proto.ShardResult;
-import io.listguard.server.transaction.proto.Slot;
+import io.listguard.server.index.proto.DirectWrite;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.proto.Slot;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,7 +81,7 @@ public final class PagedDeleteCost {
     var shard = write.getUpdateBuilder().addShardsBuilder().setDirectoryId(DIRECTORY_ID);
     names.forEach(name -> shard.addSlotsBuilder().setName(name).setWrite(slot));
     var batch = new PartitionBatch(rows, new LockTable(), 0, timestamp);
-    batch.write(write.build(), new MoveLog());
+    batch.write(write.build(), new InvalidationLog());
     rows.apply(timestamp, RowBatchCodec.encode(batch.finish()));
   }
 }

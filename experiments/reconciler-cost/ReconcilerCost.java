@@ -13,7 +13,7 @@ import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.testing.SimulatedGroup;
-import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.server.index.proto.PeerRequest;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;

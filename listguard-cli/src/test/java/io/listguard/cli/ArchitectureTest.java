@@ -26,7 +26,11 @@ class ArchitectureTest {
           "objectstore",
           "server.storage",
           "server.replication",
-          "server.transaction",
+          "server.index.format",
+          "server.index.common",
+          "server.index.sequencer",
+          "server.index.coordinator",
+          "server.index.partition",
           "server.namespace",
           "server.listing",
           "server.reconciler",
@@ -72,11 +76,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             toPatterns(
-                List.of(
-                    "server.transaction",
-                    "server.namespace",
-                    "server.listing",
-                    "server.reconciler")))
+                List.of("server.index", "server.namespace", "server.listing", "server.reconciler")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

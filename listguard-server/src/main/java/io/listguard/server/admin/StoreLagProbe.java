@@ -7,7 +7,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.server.transaction.Periodic;
+import io.listguard.server.index.common.Periodic;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;

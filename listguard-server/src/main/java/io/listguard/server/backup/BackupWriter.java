@@ -8,7 +8,7 @@ import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.RowCursor;
-import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.index.format.DirectoryIds;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -10,7 +10,7 @@ import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredPage;
-import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.index.format.DirectoryIds;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

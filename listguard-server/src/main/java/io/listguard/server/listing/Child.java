@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.index.proto.NamedSlot;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.ListRequest;
-import io.listguard.server.transaction.Index;
+import io.listguard.server.index.coordinator.Index;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

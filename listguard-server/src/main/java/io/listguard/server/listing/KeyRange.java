@@ -2,7 +2,7 @@ package io.listguard.server.listing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.listguard.server.transaction.Rows;
+import io.listguard.server.index.format.Rows;
 import java.util.Arrays;
 
 /** The keys that start with {@code namePrefix} and are not below {@code firstKey}. */

@@ -7,8 +7,8 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.transaction.DirectoryRead;
-import io.listguard.server.transaction.Index;
+import io.listguard.server.index.coordinator.DirectoryRead;
+import io.listguard.server.index.coordinator.Index;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

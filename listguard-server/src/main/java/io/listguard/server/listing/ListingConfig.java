@@ -2,7 +2,7 @@ package io.listguard.server.listing;
 
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
-import io.listguard.server.transaction.TransactionConfig;
+import io.listguard.server.index.common.TransactionConfig;
 import java.time.Duration;
 import java.util.List;
 

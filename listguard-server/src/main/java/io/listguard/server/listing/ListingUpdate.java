@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.listing.ListingCursor;
-import io.listguard.server.transaction.proto.NamedSlot;
+import io.listguard.server.index.proto.NamedSlot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.listguard.server.listing;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.transaction.Index;
+import io.listguard.server.index.coordinator.Index;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

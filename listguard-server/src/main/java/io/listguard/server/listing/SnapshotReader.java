@@ -3,10 +3,10 @@ package io.listguard.server.listing;
 import com.google.common.cache.Cache;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.index.coordinator.DirectoryReader;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.Overlay;
-import io.listguard.server.transaction.DirectoryReader;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens any path at a given timestamp, and keeps merged directories between two pages. */

@@ -7,7 +7,7 @@ import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.server.transaction.Rows;
+import io.listguard.server.index.format.Rows;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

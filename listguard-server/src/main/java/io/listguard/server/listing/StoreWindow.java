@@ -8,7 +8,7 @@ import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.DirectoryMarkers;
-import io.listguard.server.transaction.Rows;
+import io.listguard.server.index.format.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

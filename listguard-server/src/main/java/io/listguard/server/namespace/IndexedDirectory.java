@@ -5,7 +5,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.server.transaction.DirectoryIds;
+import io.listguard.server.index.format.DirectoryIds;
 import java.util.List;
 
 /**

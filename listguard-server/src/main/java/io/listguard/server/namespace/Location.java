@@ -1,6 +1,6 @@
 package io.listguard.server.namespace;
 
-import io.listguard.server.transaction.proto.Slot;
+import io.listguard.server.index.proto.Slot;
 
 /** What the index alone says about a path at one timestamp. */
 public sealed interface Location {

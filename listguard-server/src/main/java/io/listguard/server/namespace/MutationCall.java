@@ -10,13 +10,13 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
-import io.listguard.server.transaction.ConflictException;
-import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.Reservation;
-import io.listguard.server.transaction.Rows;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Table;
-import io.listguard.server.transaction.Transaction;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Reservation;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +120,7 @@ final class MutationCall {
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
-            : caughtUp.thenCompose(timestamp -> attempt(timestamp, /* optimistic= */ true));
+            : caughtUp.thenCompose(timestamp -> runAttempt(timestamp, /* optimistic= */ true));
     CompletableFuture<Response> logged =
         retryConflicts(firstAttempt).whenComplete((result, failure) -> releaseReservation());
     return logged.thenApply(
@@ -182,7 +182,7 @@ final class MutationCall {
   private CompletableFuture<Response> attemptUnlessLogged(long timestamp) {
     // A commit conflicts with a logged result, so a small mutation reads it only after a conflict.
     if (!commitAttempted && !needsReservation) {
-      return attempt(timestamp, /* optimistic= */ false);
+      return runAttempt(timestamp, /* optimistic= */ false);
     }
     return readResultOrRun(timestamp, () -> reserveAndAttempt(timestamp));
   }
@@ -200,7 +200,7 @@ final class MutationCall {
 
   private CompletableFuture<Response> reserveAndAttempt(long timestamp) {
     if (!needsReservation) {
-      return attempt(timestamp, /* optimistic= */ false);
+      return runAttempt(timestamp, /* optimistic= */ false);
     }
     return getOrCreateReservation(timestamp)
         .thenCompose(Reservation::reserveSlots)
@@ -208,7 +208,7 @@ final class MutationCall {
         // The previous holder may have been a copy of this request.
         .thenCompose(
             later ->
-                readResultOrRun(later, () -> attempt(later, /* optimistic= */ !planAttempted)));
+                readResultOrRun(later, () -> runAttempt(later, /* optimistic= */ !planAttempted)));
   }
 
   private CompletableFuture<Reservation> getOrCreateReservation(long timestamp) {
@@ -241,7 +241,7 @@ final class MutationCall {
     }
   }
 
-  private CompletableFuture<Response> attempt(long timestamp, boolean optimistic) {
+  private CompletableFuture<Response> runAttempt(long timestamp, boolean optimistic) {
     planAttempted = true;
     Transaction transaction = index.beginTransaction();
     CompletableFuture<Plan> plan =

@@ -11,11 +11,11 @@ import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationResponse;
-import io.listguard.server.transaction.DirectoryIds;
-import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Transaction;
-import io.listguard.server.transaction.proto.Removal;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.Removal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -333,7 +333,7 @@ final class MutationPlanner {
 
   private long recordMove(Entry entry) {
     long id = entry.getDirectory().getDirectoryId();
-    transaction.recordMove(id);
+    transaction.recordInvalidation(id);
     movedDirectoryIds.add(id);
     return id;
   }

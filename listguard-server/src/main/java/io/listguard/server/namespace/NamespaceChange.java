@@ -1,8 +1,8 @@
 package io.listguard.server.namespace;
 
 import io.listguard.protocol.wire.Entry;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.proto.Removal;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.Removal;
 
 /** One effect of a transaction on the namespace. */
 public sealed interface NamespaceChange {

@@ -1,7 +1,7 @@
 package io.listguard.server.namespace;
 
 import io.listguard.protocol.wire.FileEntry;
-import io.listguard.server.transaction.Transaction;
+import io.listguard.server.index.coordinator.Transaction;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,7 +1,7 @@
 package io.listguard.server.namespace;
 
 import io.listguard.protocol.NamespacePath;
-import io.listguard.server.transaction.SlotKey;
+import io.listguard.server.index.format.SlotKey;
 
 /** A name in a resolved directory. */
 public record Position(IndexedDirectory parent, String name) {

@@ -1,7 +1,7 @@
 package io.listguard.server.namespace;
 
 import io.listguard.objectstore.ListPage;
-import io.listguard.server.transaction.proto.Removal;
+import io.listguard.server.index.proto.Removal;
 import java.util.concurrent.CompletableFuture;
 
 /** What the reconciler's rows add to the store's answers. */

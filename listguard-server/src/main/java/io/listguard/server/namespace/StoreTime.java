@@ -1,6 +1,6 @@
 package io.listguard.server.namespace;
 
-import io.listguard.server.transaction.proto.Removal;
+import io.listguard.server.index.proto.Removal;
 
 /**
  * One instant on the clocks of the store's servers, in the seconds in which they date objects.

@@ -18,7 +18,7 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
-import io.listguard.server.transaction.Index;
+import io.listguard.server.index.coordinator.Index;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

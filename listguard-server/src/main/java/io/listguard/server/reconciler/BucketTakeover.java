@@ -11,8 +11,8 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.protocol.wire.Takeover;
+import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.reconciler.OwnershipObjects.Listing;
-import io.listguard.server.transaction.Transaction;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,9 +1,9 @@
 package io.listguard.server.reconciler;
 
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.reconciler.proto.Claim;
-import io.listguard.server.transaction.Transaction;
-import io.listguard.server.transaction.proto.Slot;
 import java.util.function.Consumer;
 
 /**

@@ -3,8 +3,8 @@ package io.listguard.server.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.server.index.format.Rows;
 import io.listguard.server.reconciler.proto.Claim;
-import io.listguard.server.transaction.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
-import io.listguard.server.transaction.Transaction;
+import io.listguard.server.index.coordinator.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.listguard.server.reconciler;
 
 import com.google.common.collect.Maps;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Transaction;
-import io.listguard.server.transaction.proto.NamedSlot;
-import io.listguard.server.transaction.proto.Slot;
 import java.util.List;
 import java.util.Map;
 

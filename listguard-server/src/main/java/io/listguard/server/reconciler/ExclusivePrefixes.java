@@ -6,8 +6,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.index.common.Periodic;
 import io.listguard.server.namespace.Location;
-import io.listguard.server.transaction.Periodic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

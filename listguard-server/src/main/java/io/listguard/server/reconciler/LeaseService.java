@@ -8,12 +8,12 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.UploadLease;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.reconciler.proto.Lease;
-import io.listguard.server.transaction.DirectoryIds;
-import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.Table;
-import io.listguard.server.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -206,6 +206,6 @@ final class LeaseService {
 
   static void revokeLease(Transaction transaction, StoredRow lease) {
     lease.delete(transaction);
-    transaction.recordMove(Schema.getId(lease));
+    transaction.recordInvalidation(Schema.getId(lease));
   }
 }

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.reconciler.proto.Marker;
-import io.listguard.server.transaction.proto.Removal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

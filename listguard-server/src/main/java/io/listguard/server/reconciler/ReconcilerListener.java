@@ -7,15 +7,15 @@ import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
-import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.Transaction;
-import io.listguard.server.transaction.proto.Removal;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 

@@ -10,7 +10,7 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.ReconcilerStatus;
-import io.listguard.server.transaction.Periodic;
+import io.listguard.server.index.common.Periodic;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;

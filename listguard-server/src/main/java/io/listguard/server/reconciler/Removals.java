@@ -1,6 +1,6 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.server.transaction.proto.Removal;
+import io.listguard.server.index.proto.Removal;
 
 /** What the tombstone of a {@link Removal} hides, by the store's dates. */
 final class Removals {

@@ -2,8 +2,8 @@ package io.listguard.server.reconciler;
 
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.StoreRecords;
-import io.listguard.server.transaction.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

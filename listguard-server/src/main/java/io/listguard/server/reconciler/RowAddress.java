@@ -2,7 +2,7 @@ package io.listguard.server.reconciler;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.listguard.server.transaction.Transaction;
+import io.listguard.server.index.coordinator.Transaction;
 
 /** The partition and key of a row. */
 record RowAddress(int partition, ByteString key) {

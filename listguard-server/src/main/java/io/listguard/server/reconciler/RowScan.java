@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
-import io.listguard.server.transaction.proto.RowQuery;
+import io.listguard.server.index.proto.RowQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

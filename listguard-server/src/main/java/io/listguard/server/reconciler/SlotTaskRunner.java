@@ -1,6 +1,6 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.server.transaction.proto.Slot;
+import io.listguard.server.index.proto.Slot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -9,12 +9,12 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.StagingKeySuffix.Binding;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.reconciler.proto.Lease;
-import io.listguard.server.transaction.DirectoryIds;
-import io.listguard.server.transaction.Index;
-import io.listguard.server.transaction.Layout;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Transaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +76,7 @@ final class StagingCommits {
     if (!isUnlisted(slot, objectKey)) {
       // The move makes every node read the lease again before it commits the key in its own slot.
       listKey(transaction, objectKey, leaseRow, lease);
-      transaction.recordMove(leaseId);
+      transaction.recordInvalidation(leaseId);
       return insertRow(
           transaction,
           objectKey,

@@ -15,7 +15,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
-import io.listguard.server.transaction.Rows;
+import io.listguard.server.index.format.Rows;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;

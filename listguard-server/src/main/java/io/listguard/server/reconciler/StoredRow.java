@@ -4,8 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.listguard.server.transaction.Rows;
-import io.listguard.server.transaction.Transaction;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
 
 /** A row and its value. It is deleted or replaced only on condition that it has that value. */
 record StoredRow(RowAddress address, ByteString value) {

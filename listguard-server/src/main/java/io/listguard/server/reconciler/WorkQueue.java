@@ -1,11 +1,11 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.server.index.format.Table;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.DirectoryTask;
 import io.listguard.server.reconciler.proto.Lease;
 import io.listguard.server.reconciler.proto.ReleasedObject;
 import io.listguard.server.reconciler.proto.SlotTask;
-import io.listguard.server.transaction.Table;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
-import io.listguard.server.transaction.KeyBuilder;
+import io.listguard.server.index.format.KeyBuilder;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
-import io.listguard.server.transaction.ConflictException;
+import io.listguard.server.index.common.ConflictException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;

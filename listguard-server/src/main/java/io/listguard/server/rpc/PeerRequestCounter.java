@@ -3,7 +3,7 @@ package io.listguard.server.rpc;
 import com.google.protobuf.MessageLite;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcHandler;
-import io.listguard.server.transaction.proto.PeerRequest;
+import io.listguard.server.index.proto.PeerRequest;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
-import io.listguard.server.transaction.Rows;
+import io.listguard.server.index.format.Rows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.Setting;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.transaction.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.lang.reflect.Method;
 import java.time.Duration;

@@ -3,11 +3,11 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.server.transaction.DirectoryIds;
-import io.listguard.server.transaction.SlotKey;
-import io.listguard.server.transaction.Table;
-import io.listguard.server.transaction.Transaction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.listguard.protocol.wire.OverlayRequest;
-import io.listguard.server.transaction.Table;
+import io.listguard.server.index.format.Table;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

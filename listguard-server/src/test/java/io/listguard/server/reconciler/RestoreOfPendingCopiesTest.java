@@ -8,7 +8,7 @@ import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
-import io.listguard.server.transaction.Table;
+import io.listguard.server.index.format.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.listguard.server.testing;
 
 import com.google.protobuf.ByteString;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
-import io.listguard.server.transaction.Table;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

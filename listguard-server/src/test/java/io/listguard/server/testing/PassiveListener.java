@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.objectstore.ListPage;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
-import io.listguard.server.transaction.Transaction;
-import io.listguard.server.transaction.proto.Removal;
 import java.util.concurrent.CompletableFuture;
 
 /** The listener of a namespace without a reconciler. */

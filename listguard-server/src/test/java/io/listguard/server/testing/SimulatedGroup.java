@@ -1,10 +1,10 @@
 package io.listguard.server.testing;
 
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.server.index.common.Periodic;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
-import io.listguard.server.transaction.Periodic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

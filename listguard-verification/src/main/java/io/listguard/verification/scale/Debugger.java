@@ -26,7 +26,8 @@ import java.util.Objects;
  * the product needs no crash points. The node connects to this process and opens no debug port.
  */
 final class Debugger implements AutoCloseable {
-  private static final String COORDINATOR_CLASS = "io.listguard.server.transaction.TwoPhaseCommit";
+  private static final String COORDINATOR_CLASS =
+      "io.listguard.server.index.coordinator.TwoPhaseCommit";
   private static final long TIMEOUT_MILLIS = 60_000;
 
   /** The states of a coordinator, each identified by the method that it enters next. */

@@ -4,7 +4,7 @@ import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
 import com.google.common.base.Preconditions;
-import io.listguard.server.transaction.Table;
+import io.listguard.server.index.format.Table;
 import io.listguard.simulator.DirectAccess;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;

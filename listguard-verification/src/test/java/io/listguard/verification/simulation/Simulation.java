@@ -7,7 +7,7 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.transaction.Table;
+import io.listguard.server.index.format.Table;
 import io.listguard.simulator.LoggedRequest;
 import io.listguard.verification.history.AvailabilityChecker;
 import io.listguard.verification.history.BucketChecker;

@@ -5,8 +5,8 @@ import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.server.transaction.proto.PartitionRequest;
 import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;

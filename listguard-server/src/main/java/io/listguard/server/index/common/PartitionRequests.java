@@ -1,0 +1,31 @@
+package io.listguard.server.index.common;
+
+import io.listguard.server.index.proto.PartitionRequest;
+import io.listguard.server.index.proto.RowQueries;
+import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.Update;
+
+/** Estimates the cost of a request, to choose its thread, its connection and its batch. */
+public final class PartitionRequests {
+  /** The weight at which a batch of a partition is full. */
+  public static final int MAX_BATCH_WEIGHT = 4096;
+
+  private PartitionRequests() {}
+
+  /** Returns the number of rows and slots in {@code update}, plus one. */
+  public static int getWeight(Update update) {
+    int weight = 1 + update.getRowsCount();
+    for (ShardUpdate shard : update.getShardsList()) {
+      weight += shard.getSlotsCount();
+    }
+    return weight;
+  }
+
+  public static boolean readsManyRows(PartitionRequest request) {
+    if (request.hasReadRows()) {
+      RowQueries queries = request.getReadRows();
+      return queries.getQueriesCount() != 1 || !queries.getQueries(0).getEndKey().isEmpty();
+    }
+    return request.getReadShard().hasScan() || request.getReadShard().getGet().getNamesCount() > 2;
+  }
+}

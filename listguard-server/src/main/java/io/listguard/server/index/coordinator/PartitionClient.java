@@ -1,0 +1,86 @@
+package io.listguard.server.index.coordinator;
+
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.PeerTransport;
+import io.listguard.server.index.common.TransactionConfig;
+import io.listguard.server.index.proto.PartitionRequest;
+import io.listguard.server.index.proto.PartitionTerm;
+import io.listguard.server.index.proto.PeerRequest;
+import io.listguard.server.index.proto.PeerResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Sends requests to the partition leaders that the term registry names. */
+public final class PartitionClient {
+
+  private final Scheduler scheduler;
+  private final TransactionConfig config;
+  private final PeerTransport transport;
+  private final TimestampSource timestamps;
+  private final List<RetryQueue> retryQueues;
+
+  public PartitionClient(
+      Scheduler scheduler,
+      TransactionConfig config,
+      PeerTransport transport,
+      TimestampSource timestamps) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.transport = transport;
+    this.timestamps = timestamps;
+    this.retryQueues =
+        Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
+            .limit(config.partitionCount())
+            .toList();
+  }
+
+  int getNodeId() {
+    return config.nodeId();
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public CompletableFuture<PeerResponse> read(
+      int partition, long timestamp, PartitionRequest.Builder request) {
+    if (timestamp > timestamps.getLatestTimestamp()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "timestamp " + timestamp + " is later than any that this node has taken");
+    }
+    request.setReadTimestamp(timestamp);
+    return LeaderCall.read(scheduler, retryQueues.get(partition), () -> send(partition, request));
+  }
+
+  /**
+   * Delivers a write at most once. A duplicate prepare that arrived after its transaction was
+   * resolved would apply the transaction twice.
+   */
+  CompletableFuture<PeerResponse> write(int partition, PartitionRequest.Builder request) {
+    return LeaderCall.run(
+        scheduler,
+        retryQueues.get(partition),
+        /* idempotent= */ request.hasResolve(),
+        () -> send(partition, request));
+  }
+
+  private CompletableFuture<PeerResponse> send(int partition, PartitionRequest.Builder request) {
+    PartitionTerm term = timestamps.getTerm(partition);
+    if (term == null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "Partition " + partition + " has not registered a leader");
+    }
+    var envelope =
+        PeerRequest.newBuilder()
+            .setIncarnation(config.incarnation())
+            .setPartition(request.setPartition(partition).setTerm(term.getTerm()))
+            .build();
+    return transport
+        .call(term.getNodeId(), envelope, LeaderCall.ATTEMPT_TIMEOUT)
+        .thenApply(response -> LeaderCall.checkResponse(response, retryQueues.get(partition)));
+  }
+}

@@ -1,0 +1,139 @@
+package io.listguard.server.index.coordinator;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.proto.Commit;
+import io.listguard.server.index.proto.DeferredPrepare;
+import io.listguard.server.index.proto.Outcome;
+import io.listguard.server.index.proto.PartitionRequest;
+import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.Resolve;
+import io.listguard.server.index.proto.TransactionId;
+import io.listguard.server.index.proto.Update;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The coordinator of one transaction over several partitions or chunks.
+ *
+ * <p>Invariant: the commit record is requested only after every chunk has been prepared, and each
+ * chunk is sent once. Partitions resolve their chunks from that record alone, so the transaction
+ * ends whether or not its coordinator survives.
+ */
+final class TwoPhaseCommit {
+  private static final Duration BASE_TIMEOUT = Duration.ofMillis(1500);
+
+  private final SequencerClient sequencer;
+  private final PartitionClient partitions;
+  private final TransactionId id;
+  private final boolean background;
+  private final boolean deferrable;
+  private final Queue<DeferredPrepare> deferredPrepares = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Integer> chunkCounts = new ConcurrentSkipListMap<>();
+
+  /** With {@code deferrable}, partitions may defer their prepares. */
+  TwoPhaseCommit(
+      SequencerClient sequencer,
+      PartitionClient partitions,
+      TransactionId id,
+      boolean background,
+      boolean deferrable) {
+    this.sequencer = sequencer;
+    this.partitions = partitions;
+    this.id = id;
+    this.background = background;
+    this.deferrable = deferrable;
+  }
+
+  TransactionId getId() {
+    return id;
+  }
+
+  /**
+   * Prepares partitions in parallel, and the chunks of each in order.
+   *
+   * @param totalWeight the size of the whole transaction, which extends its timeout
+   */
+  CompletableFuture<List<Void>> prepare(Map<Integer, List<Update>> chunks, long totalWeight) {
+    long timeoutMillis = BASE_TIMEOUT.toMillis() + totalWeight / 4;
+    return Futures.mapAll(
+        chunks.entrySet(),
+        entry -> {
+          Iterator<Update> remaining = entry.getValue().iterator();
+          return Futures.repeatWhile(
+              () -> {
+                var prepare =
+                    Prepare.newBuilder()
+                        .setTransactionId(id)
+                        .setChunkIndex(chunkCounts.merge(entry.getKey(), 1, Integer::sum))
+                        .setUpdate(remaining.next())
+                        .setTimeoutMillis(timeoutMillis)
+                        .setDeferrable(deferrable)
+                        .setCoordinatorNodeId(partitions.getNodeId());
+                return partitions
+                    .write(
+                        entry.getKey(),
+                        PartitionRequest.newBuilder().setBackground(background).setPrepare(prepare))
+                    .thenApply(
+                        response -> {
+                          if (response.hasDeferred()) {
+                            deferredPrepares.add(
+                                response.getDeferred().toBuilder().setPrepare(prepare).build());
+                          }
+                          return remaining.hasNext();
+                        });
+              });
+        });
+  }
+
+  /** Commits if {@code prepared} succeeds, and otherwise releases the locks and fails. */
+  CompletableFuture<Long> commitAfter(CompletableFuture<?> prepared, Commit.Builder commit) {
+    return prepared
+        .exceptionally(
+            failure -> {
+              throw abortTransaction(Futures.unwrap(failure));
+            })
+        .thenCompose(
+            unused ->
+                sequencer.commit(
+                    commit.setTransactionId(id).addAllDeferredPrepares(deferredPrepares).build()))
+        .thenApply(
+            outcome -> {
+              resolve(outcome);
+              if (!outcome.hasCommitTimestamp()) {
+                throw new ConflictException(
+                    "The transaction timed out, or a directory on its path may have moved");
+              }
+              return outcome.getCommitTimestamp();
+            });
+  }
+
+  private RuntimeException abortTransaction(Throwable failure) {
+    // No commit record was requested, so the abort needs none and the outcome is known.
+    resolve(Outcome.newBuilder().setAborted(true).build());
+    if (failure instanceof RequestException e && e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      return new RequestException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage());
+    }
+    return new CompletionException(failure);
+  }
+
+  private void resolve(Outcome outcome) {
+    Resolve resolve = Resolve.newBuilder().setTransactionId(id).setOutcome(outcome).build();
+    for (int partition : chunkCounts.keySet()) {
+      Periodic.ignoreResult(
+          partitions.write(
+              partition,
+              PartitionRequest.newBuilder().setBackground(background).setResolve(resolve)));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.listguard.server.index.format;
+
+import com.google.protobuf.ByteString;
+import io.listguard.server.storage.Row;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the writes of one log entry. {@link #get} sees the puts and deletes; scans do not. */
+public final class BufferedRows implements RowReader {
+  private final RowReader appliedRows;
+  private final RowBatch writes = new RowBatch();
+  private final Map<ByteString, Optional<ByteString>> written = new HashMap<>();
+
+  public BufferedRows(RowReader appliedRows) {
+    this.appliedRows = appliedRows;
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    Optional<ByteString> value = written.get(key);
+    return value == null ? appliedRows.get(key) : value.orElse(null);
+  }
+
+  @Override
+  public void scan(ByteString startKey, ByteString endKey, Predicate<Row> visitor) {
+    appliedRows.scan(startKey, endKey, visitor);
+  }
+
+  public void put(ByteString key, ByteString value) {
+    writes.put(key, value);
+    written.put(key, Optional.of(value));
+  }
+
+  public void delete(ByteString key) {
+    writes.delete(key);
+    written.put(key, Optional.empty());
+  }
+
+  /** Deletes the applied rows of {@code table} whose first field is below {@code limit}. */
+  public void deleteBelow(Table table, long limit) {
+    // Starting at the first live row keeps RocksDB's range tombstones few and disjoint.
+    ByteString endKey = table.newKey().add(limit).build();
+    appliedRows.scan(
+        table.newKey().build(),
+        endKey,
+        first -> {
+          writes.deleteRange(first.key(), endKey);
+          return false;
+        });
+  }
+
+  public RowBatch getWrites() {
+    return writes;
+  }
+}

@@ -1,0 +1,31 @@
+package io.listguard.server.index.format;
+
+import io.listguard.server.index.coordinator.Index;
+
+/**
+ * The structure of a directory id: a number that is never reused, one bit that says whether the
+ * directory was found in the store, and the partition that holds its parent link. With both facts
+ * in the id, creating a directory writes to one partition only.
+ */
+public final class DirectoryIds {
+  public static final int MAX_PARTITION_COUNT = 1 << 10;
+  private static final long BACKED_BIT = MAX_PARTITION_COUNT;
+
+  public static final long ROOT = BACKED_BIT;
+
+  private DirectoryIds() {}
+
+  /** Builds an id from a {@code number} that {@link Index#allocateNumbers} returned. */
+  public static long create(long number, boolean backed, int linkPartition) {
+    return number * 2 * BACKED_BIT | (backed ? BACKED_BIT : 0) | linkPartition;
+  }
+
+  /** Returns whether the directory has a backing prefix, and so is merged until it is imported. */
+  public static boolean isBacked(long directoryId) {
+    return (directoryId & BACKED_BIT) != 0;
+  }
+
+  public static int getLinkPartition(long directoryId) {
+    return (int) (directoryId & (MAX_PARTITION_COUNT - 1));
+  }
+}

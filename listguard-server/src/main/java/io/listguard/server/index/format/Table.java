@@ -1,0 +1,90 @@
+package io.listguard.server.index.format;
+
+import com.google.protobuf.ByteString;
+
+/** Every kind of row. The tag is the first byte of the key and is part of the disk format. */
+public enum Table {
+  /** Sequencer: one SequencerState. */
+  SEQUENCER_STATE(1),
+  /** Sequencer: transaction id to Outcome. */
+  OUTCOME(2),
+  /** Sequencer: partition to PartitionTerm. */
+  PARTITION_TERM(3),
+  /** Sequencer: (pinned timestamp, expiry timestamp). */
+  SNAPSHOT_PIN(4),
+  /** Sequencer: (partition, sequence number modulo a capacity) to a committed DeferredPrepare. */
+  DEFERRED_PREPARE(5),
+
+  /** The partition's history horizon. */
+  HORIZON(16),
+  /** (transaction id, chunk index) to Prepare. */
+  PREPARED(17),
+  /** Directory id to ShardHeader. */
+  SHARD_HEADER(18),
+  /** (directory id, name) to a Slot that holds an entry. */
+  ENTRY(19),
+  /** (directory id, name) to a Slot that holds a tombstone. */
+  TOMBSTONE(20),
+  /** (time bucket, directory id, timestamp, name) to the Slot that the write replaced. */
+  HISTORY(21),
+  /** (timestamp, directory id): headers to remove when the horizon passes. */
+  DROPPED_SHARD(22),
+  /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */
+  REQUEST(23),
+  /** Partition 0: the next unallocated directory number. */
+  ID_COUNTER(24),
+  /** Directory id to ParentLink, in the id's link partition. */
+  PARENT_LINK(25),
+  /** Partition 0: one TokenList. */
+  TOKENS(26),
+  /** The sequence number up to which the partition's log has its deferred prepares. */
+  LOGGED_SEQUENCE(30),
+  /** Partition 0: exists from before the cluster writes its ownership object. */
+  OWNERSHIP_INTENT(60),
+  /** Partition 0: the id of the backup that is being restored. */
+  RESTORE(61),
+
+  /** (parent prefix, name) of each object that belongs to an entry, marker, release or claim. */
+  OWNED_OBJECT(32),
+  /** Object key to Claim. */
+  CLAIM(33),
+  /** (driving partition, object key) to ReleasedObject. */
+  RELEASED_OBJECT(34),
+  /** (driving partition, directory id, name) to SlotTask. */
+  SLOT_TASK(35),
+  /** Directory id to DirectoryTask. */
+  MOVED_DIRECTORY(36),
+  /** Directory id to DirectoryTask. */
+  DELETED_DIRECTORY(37),
+  /** Partition 0: (displaced backing prefix, number) to ImportTask. */
+  HOLD(38),
+  /** Partition 0: (prefix, directory id) to ImportTask. */
+  IMPORT(39),
+  /** (directory id, object key) to Marker. */
+  MARKER(40),
+  /** Lease id to Lease. */
+  UPLOAD_LEASE(41),
+  /** (parent prefix, name) of a deleted object or prefix to RetainedTombstone. */
+  RETAINED_TOMBSTONE(43),
+  /** Partition 0: an object key or common prefix to HiddenObject. */
+  HIDDEN_OBJECT(44),
+  /** Partition 0: the incarnation that was verified to be the bucket's only owner. */
+  BUCKET_OWNER(42);
+
+  /** The rows of {@link #DEFERRED_PREPARE} for each partition. Part of the disk format. */
+  public static final int DEFERRED_PREPARE_CAPACITY = 8;
+
+  private final byte tag;
+
+  Table(int tag) {
+    this.tag = (byte) tag;
+  }
+
+  public KeyBuilder newKey() {
+    return new KeyBuilder(tag);
+  }
+
+  public boolean contains(ByteString key) {
+    return key.byteAt(0) == tag;
+  }
+}

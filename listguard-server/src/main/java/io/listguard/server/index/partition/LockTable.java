@@ -1,0 +1,218 @@
+package io.listguard.server.index.partition;
+
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.RowQueries;
+import io.listguard.server.index.proto.RowQuery;
+import io.listguard.server.index.proto.RowUpdate;
+import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.SlotUpdate;
+import io.listguard.server.index.proto.TransactionId;
+import io.listguard.server.index.proto.Update;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The prepared updates of one partition and their locks. Locks are exclusive and never awaited. */
+final class LockTable {
+  private static final class PreparedTransaction {
+    final Map<Integer, Update> chunks = new TreeMap<>();
+    long deadlineNanos;
+    boolean deferrable;
+    @Nullable Integer coordinatorId;
+
+    boolean isAbandoned(long nowNanos, IntPredicate isNodeDown) {
+      return nowNanos - deadlineNanos > 0
+          || (coordinatorId != null && isNodeDown.test(coordinatorId));
+    }
+  }
+
+  private static final class ShardLocks {
+    /** The number of prepared updates of this shard, by transaction. */
+    final Map<TransactionId, Integer> holders = new LinkedHashMap<>();
+
+    final Map<String, TransactionId> names = new HashMap<>();
+    @Nullable TransactionId exclusiveHolder;
+  }
+
+  private final Map<TransactionId, PreparedTransaction> transactions = new LinkedHashMap<>();
+  private final Map<Long, ShardLocks> shards = new ConcurrentHashMap<>();
+  private final NavigableMap<byte[], TransactionId> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  private static boolean isExclusive(ShardUpdate update) {
+    return update.hasUnchangedSince()
+        || update.getMarkImported()
+        || update.getDrop()
+        || update.getSplitInto() > 0;
+  }
+
+  /** Throws a {@link ConflictException} if {@code update} needs another transaction's lock. */
+  synchronized void checkAvailable(Update update, @Nullable TransactionId id) {
+    if (transactions.isEmpty()) {
+      return;
+    }
+    for (RowUpdate row : update.getRowsList()) {
+      if (rows.containsKey(row.getKey().toByteArray())) {
+        throw new ConflictException("A row is locked");
+      }
+    }
+    for (ShardUpdate shard : update.getShardsList()) {
+      ShardLocks locks = shards.get(shard.getDirectoryId());
+      if (locks == null) {
+        continue;
+      }
+      boolean needsSoleLock = isExclusive(shard) && shard.getSplitInto() == 0;
+      if ((locks.exclusiveHolder != null && !Objects.equals(locks.exclusiveHolder, id))
+          || (needsSoleLock
+              && locks.holders.keySet().stream().anyMatch(holder -> !Objects.equals(holder, id)))) {
+        throw new ConflictException("A directory is locked");
+      }
+      for (SlotUpdate slot : shard.getSlotsList()) {
+        if (locks.names.containsKey(slot.getName())) {
+          throw new ConflictException("A name is locked");
+        }
+      }
+    }
+  }
+
+  boolean isAvailable(Prepare prepare) {
+    try {
+      checkAvailable(prepare.getUpdate(), prepare.getTransactionId());
+      return true;
+    } catch (ConflictException e) {
+      return false;
+    }
+  }
+
+  synchronized void lock(Prepare prepare, long nowNanos) {
+    TransactionId id = prepare.getTransactionId();
+    PreparedTransaction transaction =
+        transactions.computeIfAbsent(id, unused -> new PreparedTransaction());
+    transaction.chunks.put(prepare.getChunkIndex(), prepare.getUpdate());
+    transaction.deferrable = prepare.getDeferrable();
+    transaction.coordinatorId =
+        prepare.hasCoordinatorNodeId() ? prepare.getCoordinatorNodeId() : null;
+    transaction.deadlineNanos =
+        nowNanos + TimeUnit.MILLISECONDS.toNanos(prepare.getTimeoutMillis());
+    prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey().toByteArray(), id));
+    for (ShardUpdate shard : prepare.getUpdate().getShardsList()) {
+      ShardLocks locks = shards.computeIfAbsent(shard.getDirectoryId(), unused -> new ShardLocks());
+      locks.holders.merge(id, 1, Integer::sum);
+      shard.getSlotsList().forEach(slot -> locks.names.put(slot.getName(), id));
+      if (isExclusive(shard)) {
+        locks.exclusiveHolder = id;
+      }
+    }
+  }
+
+  /** Releases one chunk and returns it, or null if it is not prepared. */
+  synchronized @Nullable Update unlock(TransactionId id, int chunkIndex) {
+    PreparedTransaction transaction = transactions.get(id);
+    Update update = transaction == null ? null : transaction.chunks.remove(chunkIndex);
+    if (transaction == null || update == null) {
+      return null;
+    }
+    if (transaction.chunks.isEmpty()) {
+      transactions.remove(id);
+    }
+    update.getRowsList().forEach(row -> rows.remove(row.getKey().toByteArray()));
+    for (ShardUpdate shard : update.getShardsList()) {
+      ShardLocks locks = Objects.requireNonNull(shards.get(shard.getDirectoryId()));
+      shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));
+      locks.holders.computeIfPresent(id, (unused, count) -> count == 1 ? null : count - 1);
+      if (Objects.equals(id, locks.exclusiveHolder) && !locks.holders.containsKey(id)) {
+        locks.exclusiveHolder = null;
+      }
+      if (locks.holders.isEmpty()) {
+        shards.remove(shard.getDirectoryId());
+      }
+    }
+    return update;
+  }
+
+  /** Returns whether {@code filter} accepts the directory id and name of any locked slot. */
+  synchronized boolean hasLockedName(BiPredicate<Long, String> filter) {
+    return shards.entrySet().stream()
+        .anyMatch(
+            shard ->
+                shard.getValue().names.keySet().stream()
+                    .anyMatch(name -> filter.test(shard.getKey(), name)));
+  }
+
+  synchronized boolean isDeferrable(TransactionId id) {
+    PreparedTransaction transaction = transactions.get(id);
+    return transaction != null && transaction.deferrable;
+  }
+
+  synchronized Map<Integer, Update> getChunks(TransactionId id) {
+    PreparedTransaction transaction = transactions.get(id);
+    return transaction == null ? Map.of() : new TreeMap<>(transaction.chunks);
+  }
+
+  /** Returns the transactions whose outcome may affect {@code query}. */
+  List<TransactionId> findHolders(ShardQuery query) {
+    ShardLocks locks = shards.get(query.getDirectoryId());
+    if (locks == null) {
+      return List.of();
+    }
+    synchronized (this) {
+      if (!query.hasGet()) {
+        return List.copyOf(locks.holders.keySet());
+      }
+      // Each holder costs the reader a request to the sequencer, and a shard can have hundreds.
+      Set<TransactionId> holders = new LinkedHashSet<>();
+      if (locks.exclusiveHolder != null) {
+        holders.add(locks.exclusiveHolder);
+      }
+      for (String name : query.getGet().getNamesList()) {
+        TransactionId holder = locks.names.get(name);
+        if (holder != null) {
+          holders.add(holder);
+        }
+      }
+      return List.copyOf(holders);
+    }
+  }
+
+  synchronized List<TransactionId> findHolders(RowQueries queries) {
+    Set<TransactionId> holders = new LinkedHashSet<>();
+    for (RowQuery query : queries.getQueriesList()) {
+      boolean single = query.getEndKey().isEmpty();
+      holders.addAll(
+          rows.subMap(
+                  query.getStartKey().toByteArray(),
+                  true,
+                  (single ? query.getStartKey() : query.getEndKey()).toByteArray(),
+                  single)
+              .values());
+    }
+    return List.copyOf(holders);
+  }
+
+  synchronized List<TransactionId> findAbandoned(long nowNanos, IntPredicate isNodeDown) {
+    return transactions.entrySet().stream()
+        .filter(entry -> entry.getValue().isAbandoned(nowNanos, isNodeDown))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized long getOldestStartTimestamp() {
+    return transactions.keySet().stream()
+        .mapToLong(TransactionId::getStartTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+}

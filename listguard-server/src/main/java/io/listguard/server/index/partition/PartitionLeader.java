@@ -1,0 +1,283 @@
+package io.listguard.server.index.partition;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.NotLeaderException;
+import io.listguard.server.index.common.Pacer;
+import io.listguard.server.index.common.PartitionRequests;
+import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.DirectorySplitter;
+import io.listguard.server.index.coordinator.SequencerClient;
+import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.PartitionRequest;
+import io.listguard.server.index.proto.PartitionTerm;
+import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.Reserve;
+import io.listguard.server.index.proto.RowQueries;
+import io.listguard.server.index.proto.RowQuery;
+import io.listguard.server.index.proto.RowResult;
+import io.listguard.server.index.proto.RowResults;
+import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.TransactionId;
+import io.listguard.server.replication.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Serves the requests of one partition for one term.
+ *
+ * <p>Invariant: a read at timestamp T sees every write at or below T. No later leader has written
+ * at or below T, because the request's term, taken from the registry after T, is not above this
+ * one. The read waits for the batch in flight and for the resolution of each prepared transaction
+ * that committed by T. It looks at the locks first, because a batch releases locks before it is
+ * applied. Anything prepared or marked later gets a timestamp above T.
+ */
+public final class PartitionLeader {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+
+  private final Leadership leadership;
+  private final Scheduler scheduler;
+  private final SequencerClient sequencer;
+  private final TimestampSource timestamps;
+  private final PartitionTerm term;
+  private final LockTable locks = new LockTable();
+  private final ReservationTable reservations = new ReservationTable(locks);
+  private final PartitionWriter writer;
+  private volatile boolean registered;
+
+  public PartitionLeader(
+      Leadership leadership,
+      PartitionTerm term,
+      Scheduler scheduler,
+      SequencerClient sequencer,
+      TimestampSource timestamps,
+      DirectorySplitter splitter,
+      Pacer pacer) {
+    this.leadership = leadership;
+    this.term = term;
+    this.scheduler = scheduler;
+    this.sequencer = sequencer;
+    this.timestamps = timestamps;
+    this.writer =
+        new PartitionWriter(
+            leadership, term, scheduler, timestamps, locks, reservations, splitter, pacer);
+    KeyBuilder preparedKeys = Table.PREPARED.newKey();
+    leadership
+        .getRows()
+        .scan(
+            preparedKeys.build(),
+            preparedKeys.buildPrefixEnd(),
+            row -> {
+              locks.lock(Rows.parse(Prepare.parser(), row.value()), scheduler.nanoTime());
+              return true;
+            });
+  }
+
+  public boolean isSendingSnapshot() {
+    return leadership.isSendingSnapshot();
+  }
+
+  public void start() {
+    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance);
+  }
+
+  private CompletableFuture<Void> runMaintenance() {
+    if (!registered) {
+      return sequencer
+          .registerTerm(term)
+          .thenCompose(
+              response -> {
+                writer.recoverPrepares(response.getRegistration().getCommittedPreparesList());
+                registered = true;
+                // The previous leader may have died as the coordinator of locks in this partition.
+                return runMaintenance();
+              });
+    }
+    writer.submitDeferredResolves(/* background= */ true);
+    reservations.removeAbandoned(scheduler.nanoTime(), sequencer::isNodeDown);
+    long horizon = timestamps.getHorizon();
+    if (horizon > writer.getHorizon()) {
+      Periodic.ignoreResult(writer.advanceHorizon(horizon));
+    }
+    return Futures.mapAll(
+            locks.findAbandoned(scheduler.nanoTime(), sequencer::isNodeDown),
+            id ->
+                sequencer
+                    .abort(id)
+                    .thenCompose(outcome -> writer.resolve(id, outcome, /* background= */ false)))
+        .thenRun(() -> {});
+  }
+
+  public CompletableFuture<PeerResponse> handle(PartitionRequest request) {
+    if (!registered || request.getTerm() > term.getTerm()) {
+      throw new NotLeaderException();
+    }
+    long timestamp = request.getReadTimestamp();
+    boolean expensive = PartitionRequests.readsManyRows(request);
+    return switch (request.getBodyCase()) {
+      case WRITE -> writer.write(request.getWrite(), request.getBackground());
+      case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
+      case RESOLVE ->
+          writer
+              .resolveOrDefer(request.getResolve(), request.getBackground())
+              .thenApply(unused -> PeerResponse.getDefaultInstance());
+      case READ_SHARD -> readShard(request.getReadShard(), timestamp, expensive);
+      case READ_ROWS -> readRows(request.getReadRows(), timestamp, expensive);
+      case GET_OLDEST_TRANSACTION -> {
+        long oldest = locks.getOldestStartTimestamp();
+        yield readAfter(
+            writer.awaitBatch(),
+            false,
+            () -> PeerResponse.newBuilder().setTimestamp(oldest).build());
+      }
+      case RESERVE -> reserveNames(request.getReserve());
+      case RELEASE_RESERVATION -> {
+        reservations.removeReservation(request.getReleaseReservation());
+        yield CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+      }
+      case BODY_NOT_SET ->
+          throw new RequestException(ErrorCode.INVALID_ARGUMENT, "PartitionRequest has no body");
+    };
+  }
+
+  private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
+    if (!reserve.getRenewal()) {
+      writer.submitDeferredResolves(/* background= */ false);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          reservations.reserveNames(reserve, scheduler.nanoTime());
+          return PeerResponse.getDefaultInstance();
+        },
+        scheduler);
+  }
+
+  private CompletableFuture<PeerResponse> readShard(
+      ShardQuery query, long timestamp, boolean expensive) {
+    List<TransactionId> holders = locks.findHolders(query);
+    if (query.hasSoleLockHolder()) {
+      if (!holders.equals(List.of(query.getSoleLockHolder()))) {
+        throw new ConflictException("Another transaction has a lock in the shard");
+      }
+      holders = List.of();
+    }
+    CompletableFuture<Void> barrier =
+        awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp));
+    if (query.hasScan() || query.hasGet() || !query.hasChangedSince()) {
+
+      return readAfter(barrier, expensive, () -> runShardQuery(query, timestamp));
+    }
+    // The header alone answers for an unchanged shard. Changes can take thousands of row reads.
+    ShardQuery headerQuery = query.toBuilder().clearChangedSince().build();
+    return readAfter(barrier, /* expensive= */ false, () -> runShardQuery(headerQuery, timestamp))
+        .thenCompose(
+            response ->
+                response.getShard().getHeader().getLastChangeTimestamp() <= query.getChangedSince()
+                    ? CompletableFuture.completedFuture(response)
+                    : readAfter(
+                        barrier, /* expensive= */ true, () -> runShardQuery(query, timestamp)));
+  }
+
+  private PeerResponse runShardQuery(ShardQuery query, long timestamp) {
+    return PeerResponse.newBuilder()
+        .setShard(ShardReader.read(writer.getRows(), writer::getHorizon, query, timestamp))
+        .build();
+  }
+
+  private CompletableFuture<PeerResponse> readRows(
+      RowQueries queries, long timestamp, boolean expensive) {
+    List<TransactionId> holders = locks.findHolders(queries);
+    return readAfter(
+        awaitCommitted(holders, timestamp, writer.awaitBatch()),
+        expensive,
+        () -> {
+          var results = RowResults.newBuilder();
+          queries.getQueriesList().forEach(query -> results.addResults(runRowQuery(query)));
+          return PeerResponse.newBuilder().setRows(results).build();
+        });
+  }
+
+  private RowResult runRowQuery(RowQuery query) {
+    var result = RowResult.newBuilder();
+    if (query.getEndKey().isEmpty()) {
+      ByteString value = leadership.getRows().get(query.getStartKey());
+      if (value != null) {
+        result.addKeys(query.getStartKey()).addValues(value);
+      }
+    } else {
+      var remainingBytes =
+          new AtomicLong(query.hasValueByteLimit() ? query.getValueByteLimit() : Long.MAX_VALUE);
+      leadership
+          .getRows()
+          .scan(
+              query.getStartKey(),
+              query.getEndKey(),
+              row ->
+                  result.addKeys(row.key()).addValues(row.value()).getKeysCount() < query.getLimit()
+                      && remainingBytes.addAndGet(-row.value().size()) > 0);
+    }
+    return result.build();
+  }
+
+  /**
+   * Waits for {@code batch} and for those of {@code holders} that committed by {@code timestamp}.
+   */
+  private CompletableFuture<Void> awaitCommitted(
+      List<TransactionId> holders, long timestamp, CompletableFuture<Void> batch) {
+    if (holders.isEmpty()) {
+      return batch;
+    }
+    writer.submitDeferredResolves(/* background= */ false);
+    return Futures.mapAll(
+            holders.stream().filter(id -> id.getStartTimestamp() < timestamp).toList(),
+            id ->
+                sequencer
+                    .getOutcome(id, timestamp)
+                    .thenCompose(
+                        outcome ->
+                            outcome.hasCommitTimestamp()
+                                    && outcome.getCommitTimestamp() <= timestamp
+                                ? writer.resolve(id, outcome, /* background= */ false)
+                                : CompletableFuture.completedFuture(null)))
+        .thenCompose(unused -> batch);
+  }
+
+  private CompletableFuture<PeerResponse> readAfter(
+      CompletableFuture<Void> barrier, boolean expensive, Supplier<PeerResponse> read) {
+    Function<Void, PeerResponse> checkedRead =
+        unused -> {
+          checkLeadership();
+          PeerResponse response;
+          try {
+            response = read.get();
+          } catch (RuntimeException e) {
+            checkLeadership();
+            throw e;
+          }
+          checkLeadership();
+          return response;
+        };
+    return barrier.isDone() && !expensive
+        ? barrier.thenApply(checkedRead)
+        : barrier.thenApplyAsync(
+            checkedRead, expensive ? scheduler : scheduler.getCallerExecutor());
+  }
+
+  private void checkLeadership() {
+    if (leadership.getEnd().isDone()) {
+      throw new NotLeaderException();
+    }
+  }
+}

@@ -1,0 +1,387 @@
+package io.listguard.server.index.partition;
+
+import com.google.common.collect.Lists;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.RequestException;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.Leaderships;
+import io.listguard.server.index.common.NotLeaderException;
+import io.listguard.server.index.common.Pacer;
+import io.listguard.server.index.common.PartitionRequests;
+import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.common.Waiter;
+import io.listguard.server.index.coordinator.DirectorySplitter;
+import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.DeferredPrepare;
+import io.listguard.server.index.proto.DirectWrite;
+import io.listguard.server.index.proto.Outcome;
+import io.listguard.server.index.proto.PartitionTerm;
+import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.Resolve;
+import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.TransactionId;
+import io.listguard.server.index.proto.Update;
+import io.listguard.server.replication.Leadership;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of a partition's leader for one term.
+ *
+ * <p>Invariant: one batch at a time is marked in flight, then takes its timestamp, is evaluated and
+ * is appended. So a partition applies direct writes in timestamp order, and a batch that is marked
+ * after a read has arrived has a timestamp above that read's. Nothing is appended before the
+ * sequencer has registered the term.
+ *
+ * <p>A batch of only deferrable prepares is not appended. They were checked against applied rows
+ * alone, and the next append includes them.
+ */
+final class PartitionWriter {
+  private static final class BatchInFlight {
+    final Set<Long> writtenDirectories = new HashSet<>();
+    final Set<Long> resolvedDirectories = new HashSet<>();
+    final CompletableFuture<Void> done = new CompletableFuture<>();
+    volatile long timestamp;
+  }
+
+  private record ChunkId(TransactionId transactionId, int index) {}
+
+  private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  private final Leadership leadership;
+  private final PartitionTerm term;
+  private final Scheduler scheduler;
+  private final TimestampSource timestamps;
+  private final LockTable locks;
+  private final ReservationTable reservations;
+  private final DirectorySplitter splitter;
+  private final AdmissionQueue queue = new AdmissionQueue();
+
+  private final Pacer pacer;
+  private final Executor executor;
+  private final HeaderCache rows;
+  private final DeferredPrepares deferredPrepares;
+  private final List<Resolve> deferredResolves = new ArrayList<>();
+  private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
+      new ConcurrentHashMap<>();
+  private boolean running;
+  private boolean scheduled;
+
+  /**
+   * Whether a step of a foreground two-phase commit is queued, which holds locks while it waits.
+   */
+  private boolean bypassesPacing;
+
+  private volatile @Nullable BatchInFlight batchInFlight;
+  private volatile long horizon;
+
+  PartitionWriter(
+      Leadership leadership,
+      PartitionTerm term,
+      Scheduler scheduler,
+      TimestampSource timestamps,
+      LockTable locks,
+      ReservationTable reservations,
+      DirectorySplitter splitter,
+      Pacer pacer) {
+    this.pacer = pacer;
+    this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
+    this.rows = new HeaderCache(leadership.getRows());
+    this.deferredPrepares = new DeferredPrepares(rows, locks);
+    this.leadership = leadership;
+    this.term = term;
+    this.scheduler = scheduler;
+    this.timestamps = timestamps;
+    this.locks = locks;
+    this.reservations = reservations;
+    this.splitter = splitter;
+    this.horizon = PartitionBatch.readHorizon(leadership.getRows());
+  }
+
+  RowReader getRows() {
+    return rows;
+  }
+
+  long getHorizon() {
+    return horizon;
+  }
+
+  void recoverPrepares(List<DeferredPrepare> committed) {
+    deferredPrepares.recover(committed, scheduler.nanoTime());
+  }
+
+  synchronized CompletableFuture<PeerResponse> write(DirectWrite write, boolean background) {
+    submitDeferredResolves(/* background= */ true);
+    return submit(
+        PartitionCommand.Kind.WRITE,
+        write.getUpdate(),
+        background,
+        batch -> {
+          reservations.checkUnreserved(write.getUpdate());
+          batch.write(write, timestamps.getMoves());
+        });
+  }
+
+  synchronized CompletableFuture<PeerResponse> prepare(Prepare prepare, boolean background) {
+    boolean deferrable =
+        prepare.getDeferrable()
+            && deferredPrepares.hasCapacity(1)
+            && (deferredResolves.isEmpty() || locks.isAvailable(prepare));
+    if (!deferrable) {
+      submitDeferredResolves(background);
+    }
+    return submit(
+        deferrable ? PartitionCommand.Kind.DEFERRABLE_PREPARE : PartitionCommand.Kind.PREPARE,
+        prepare.getUpdate(),
+        background,
+        batch -> {
+          reservations.checkUnreserved(prepare.getUpdate());
+          batch.prepare(prepare, scheduler.nanoTime());
+        });
+  }
+
+  /** On a quiet node, a deferrable prepare stays locked until {@link #submitDeferredResolves}. */
+  synchronized CompletableFuture<Void> resolveOrDefer(Resolve resolve, boolean background) {
+    if (pacer.isBusy()
+        || deferredResolves.size() + 1 >= Table.DEFERRED_PREPARE_CAPACITY
+        || !locks.isDeferrable(resolve.getTransactionId())) {
+      submitDeferredResolves(background);
+      return resolve(resolve.getTransactionId(), resolve.getOutcome(), background);
+    }
+    deferredResolves.add(resolve);
+    return DONE;
+  }
+
+  synchronized void submitDeferredResolves(boolean background) {
+    for (Resolve resolve : deferredResolves) {
+      Periodic.ignoreResult(resolve(resolve.getTransactionId(), resolve.getOutcome(), background));
+    }
+    deferredResolves.clear();
+  }
+
+  /** Completes once every prepared chunk of the transaction is applied or discarded. */
+  CompletableFuture<Void> resolve(TransactionId id, Outcome outcome, boolean background) {
+    Map<Integer, Update> chunks = locks.getChunks(id);
+    if (chunks.isEmpty()) {
+      return awaitBatch();
+    }
+    return Futures.mapAll(
+            chunks.entrySet(),
+            chunk ->
+                joinRelease(new ChunkId(id, chunk.getKey()), chunk.getValue(), outcome, background))
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Queues one release per chunk. One for each blocked reader would delay the releases behind them,
+   * whose locks would then block more readers (journal/110-release-storm.md).
+   */
+  private synchronized CompletableFuture<PeerResponse> joinRelease(
+      ChunkId chunkId, Update update, Outcome outcome, boolean background) {
+    CompletableFuture<PeerResponse> release = pendingReleases.get(chunkId);
+    if (release == null) {
+      release =
+          submit(
+              PartitionCommand.Kind.RELEASE,
+              update,
+              background,
+              batch -> batch.resolve(chunkId.transactionId, chunkId.index, outcome));
+      pendingReleases.put(chunkId, release);
+      Periodic.ignoreResult(
+          release.handle((response, failure) -> pendingReleases.remove(chunkId) != null));
+    }
+    return release;
+  }
+
+  CompletableFuture<PeerResponse> advanceHorizon(long newHorizon) {
+    horizon = newHorizon;
+    return submit(
+        PartitionCommand.Kind.RELEASE,
+        Update.getDefaultInstance(),
+        false,
+        batch -> batch.expireBefore(newHorizon));
+  }
+
+  /** Completes when the batch now in flight has ended, successfully or not. */
+  CompletableFuture<Void> awaitBatch() {
+    BatchInFlight batch = batchInFlight;
+    return batch == null ? DONE : batch.done;
+  }
+
+  /** Like {@link #awaitBatch()}, if the batch may change the directory as of {@code timestamp}. */
+  CompletableFuture<Void> awaitBatch(long directoryId, long timestamp) {
+    BatchInFlight batch = batchInFlight;
+    if (batch != null
+        && (batch.resolvedDirectories.contains(directoryId)
+            || (batch.writtenDirectories.contains(directoryId) && batch.timestamp <= timestamp))) {
+      return batch.done;
+    }
+    return DONE;
+  }
+
+  private synchronized CompletableFuture<PeerResponse> submit(
+      PartitionCommand.Kind kind,
+      Update update,
+      boolean background,
+      Consumer<PartitionBatch> action) {
+    var command = new PartitionCommand(kind, update, action, Waiter.createForCaller(scheduler));
+    queue.add(command, background);
+    boolean startsBypass = !bypassesPacing && !background && kind != PartitionCommand.Kind.WRITE;
+    bypassesPacing |= startsBypass;
+    if (!running && (!scheduled || startsBypass)) {
+      boolean runsInline =
+          !scheduled
+              && !background
+              && !pacer.isBusy()
+              && PartitionRequests.getWeight(update) <= MAX_SINGLE_REQUEST_WEIGHT;
+      scheduleBatch(
+          runsInline ? scheduler.getSingleRequestExecutor(leadership.getGroupId()) : executor);
+    }
+    return command.waiter().result();
+  }
+
+  private synchronized void scheduleBatch(Executor batchExecutor) {
+    scheduled = true;
+    if (bypassesPacing) {
+      batchExecutor.execute(this::startNextBatch);
+    } else {
+      pacer.scheduleBatch(batchExecutor, this::startNextBatch);
+    }
+  }
+
+  private void startNextBatch() {
+    List<PartitionCommand> commands;
+    synchronized (this) {
+      scheduled = false;
+      if (running || queue.isEmpty()) {
+        return;
+      }
+      running = true;
+      bypassesPacing = false;
+      commands = queue.takeBatch();
+    }
+    pacer.recordOperations(commands.size());
+    var batch = new BatchInFlight();
+    boolean needsTimestamp = false;
+    for (PartitionCommand command : commands) {
+      boolean isWrite = command.kind() == PartitionCommand.Kind.WRITE;
+      needsTimestamp |= isWrite;
+      if (isWrite || command.kind() == PartitionCommand.Kind.RELEASE) {
+        for (ShardUpdate shard : command.update().getShardsList()) {
+          (isWrite ? batch.writtenDirectories : batch.resolvedDirectories)
+              .add(shard.getDirectoryId());
+        }
+      }
+    }
+    batchInFlight = batch;
+    if (leadership.getEnd().isDone()) {
+      failBatch(batch, commands, new NotLeaderException());
+      return;
+    }
+    Futures.addCallback(
+        needsTimestamp ? timestamps.takeTimestamp() : CompletableFuture.completedFuture(0L),
+        timestamp -> {
+          batch.timestamp = timestamp;
+          append(batch, commands);
+        },
+        failure -> failBatch(batch, commands, failure));
+  }
+
+  private void append(BatchInFlight batch, List<PartitionCommand> commands) {
+    var rejections = new RuntimeException[commands.size()];
+    var responses = new PeerResponse[commands.size()];
+    Arrays.fill(responses, PeerResponse.newBuilder().setTimestamp(batch.timestamp).build());
+    Futures.addCallback(
+        Futures.call(
+            () -> {
+              var evaluation = new PartitionBatch(rows, locks, horizon, batch.timestamp);
+              for (int i = 0; i < commands.size(); i++) {
+                try {
+                  commands.get(i).action().accept(evaluation);
+                } catch (ConflictException | RequestException e) {
+                  rejections[i] = e;
+                }
+              }
+              if (isDeferrable(commands)) {
+                Iterator<Prepare> accepted = evaluation.getPrepares().iterator();
+                Arrays.setAll(
+                    responses,
+                    i -> rejections[i] == null ? deferPrepare(accepted.next()) : responses[i]);
+                return DONE;
+              }
+              evaluation
+                  .findSplitCandidates(splitter.getThreshold())
+                  .forEach(splitter::requestSplit);
+              RowBatch writes = evaluation.finish();
+              deferredPrepares.drainTo(writes);
+              return writes.getWrites().isEmpty()
+                  ? DONE
+                  : rows.appendBatch(writes, leadership::append);
+            }),
+        unused -> {
+          finishBatch(batch);
+          Waiter.completeAll(
+              Lists.transform(commands, PartitionCommand::waiter),
+              (result, i) -> {
+                if (rejections[i] == null) {
+                  result.complete(responses[i]);
+                } else {
+                  result.completeExceptionally(rejections[i]);
+                }
+              });
+        },
+        failure -> {
+          RequestException unknown = Leaderships.stepDownAfter(leadership, failure);
+          // Waiting readers must find the leadership ended, since the batch may yet be committed.
+          Periodic.ignoreResult(
+              leadership.getEnd().thenRun(() -> failBatch(batch, commands, unknown)));
+        });
+  }
+
+  private boolean isDeferrable(List<PartitionCommand> commands) {
+    return deferredPrepares.hasCapacity(commands.size())
+        && commands.stream()
+            .allMatch(command -> command.kind() == PartitionCommand.Kind.DEFERRABLE_PREPARE);
+  }
+
+  private PeerResponse deferPrepare(Prepare prepare) {
+    return PeerResponse.newBuilder()
+        .setDeferred(
+            DeferredPrepare.newBuilder().setTerm(term).setSequence(deferredPrepares.add(prepare)))
+        .build();
+  }
+
+  private void failBatch(BatchInFlight batch, List<PartitionCommand> commands, Throwable failure) {
+    finishBatch(batch);
+    Waiter.completeAll(
+        Lists.transform(commands, PartitionCommand::waiter),
+        (result, i) -> result.completeExceptionally(failure));
+  }
+
+  private void finishBatch(BatchInFlight batch) {
+    batchInFlight = null;
+    batch.done.complete(null);
+    synchronized (this) {
+      running = false;
+      if (!queue.isEmpty()) {
+        scheduleBatch(executor);
+      }
+    }
+  }
+}

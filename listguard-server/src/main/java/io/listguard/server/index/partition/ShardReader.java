@@ -1,0 +1,211 @@
+package io.listguard.server.index.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.BlockEntry;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.ListedFileParser;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.ShardRows;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.ShardHeader;
+import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.storage.RowReader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Answers one query at a timestamp, by reading the current slots and undoing later writes.
+ *
+ * <p>Invariant: slots are read before the header, the header before the history, and the history
+ * before the horizon. Write batches are atomic, so every write seen in a slot is found in the
+ * history, or the horizon shows that its record may be gone.
+ */
+final class ShardReader {
+  /** With more changes than this, a rescan is cheaper than the change list. */
+  private static final int MAX_CHANGE_COUNT = 10_000;
+
+  private final RowReader rows;
+  private final LongSupplier horizon;
+  private final ShardQuery query;
+  private final long directoryId;
+  private final long timestamp;
+  private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private final Map<String, Slot> overwrittenFirstWrites = new LinkedHashMap<>();
+  private final List<BlockEntry> packedFiles = new ArrayList<>();
+  private String resumeAfter = "";
+
+  private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
+    this.rows = rows;
+    this.horizon = horizon;
+    this.query = query;
+    this.directoryId = query.getDirectoryId();
+    this.timestamp = timestamp;
+  }
+
+  static ShardResult read(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
+    return new ShardReader(rows, horizon, query, timestamp).buildResult();
+  }
+
+  private ShardResult buildResult() {
+    ShardHeader header = ShardRows.readHeader(rows, directoryId);
+    checkRetained(timestamp);
+    var result = ShardResult.newBuilder().setHeader(header);
+    if (ShardRows.getEpoch(header, timestamp) != query.getEpoch()) {
+      return result.build();
+    }
+    query
+        .getGet()
+        .getNamesList()
+        .forEach(name -> slots.put(name, ShardRows.readSlot(rows, directoryId, name)));
+    if (query.hasScan()) {
+      scanCurrentSlots();
+    }
+    Map<String, Slot> changes = readChangedSlots(header);
+    if (query.hasScan() || !changes.isEmpty() || !areSlotsWrittenByTimestamp()) {
+      undoLaterWrites(changes);
+    }
+    changes.putAll(overwrittenFirstWrites);
+    slots.forEach(
+        (name, slot) -> {
+          if (query.hasGet()
+              || (query.getScan().getTombstones() ? slot.hasTombstone() : slot.hasEntry())) {
+            result.addSlots(NamedSlot.newBuilder().setName(name).setSlot(slot));
+          }
+        });
+    changes.forEach(
+        (name, slot) -> result.addChanges(NamedSlot.newBuilder().setName(name).setSlot(slot)));
+    return result.setFileBlock(encodePackedFiles()).setResumeAfter(resumeAfter).build();
+  }
+
+  /** Such slots have no later write to undo. An empty slot has no version to show that. */
+  private boolean areSlotsWrittenByTimestamp() {
+    for (Slot slot : slots.values()) {
+      if (!ShardRows.isOccupied(slot) || slot.getVersion() > timestamp) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private ByteString encodePackedFiles() {
+    if (!slots.isEmpty()) {
+      // A name whose later write was undone has its slot instead.
+      packedFiles.removeIf(file -> slots.containsKey(new String(file.key(), UTF_8)));
+    }
+    return packedFiles.isEmpty()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(
+            ListingBlock.encode(packedFiles, query.getScan().getPackEtags()));
+  }
+
+  private void scanCurrentSlots() {
+    ShardQuery.Scan scan = query.getScan();
+    KeyBuilder key = ShardRows.newSlotKey(scan.getTombstones(), directoryId);
+    ByteString endKey = key.buildPrefixEnd();
+    int nameOffset = key.build().size();
+    rows.scan(
+        key.add(scan.getStartAfter() + '\0').build(),
+        endKey,
+        row -> {
+          ByteString name = row.key().substring(nameOffset);
+          BlockEntry file =
+              scan.getPackFiles()
+                  ? ListedFileParser.parseFile(name, row.value(), scan.getPackEtags())
+                  : null;
+          if (file != null) {
+            packedFiles.add(file);
+          } else {
+            slots.put(name.toStringUtf8(), Rows.parse(Slot.parser(), row.value()));
+          }
+          if (slots.size() + packedFiles.size() >= scan.getLimit()) {
+            resumeAfter = name.toStringUtf8();
+          }
+          return resumeAfter.isEmpty();
+        });
+  }
+
+  private Map<String, Slot> readChangedSlots(ShardHeader header) {
+    Map<String, Slot> changes = new LinkedHashMap<>();
+    long since = query.getChangedSince();
+    if (!query.hasChangedSince() || header.getLastChangeTimestamp() <= since) {
+      return changes;
+    }
+    checkRetained(since);
+    if (since < query.getEpoch()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, "The directory was split after changed_since");
+    }
+    int maxChangeCount =
+        query.getMaxChangeCount() == 0
+            ? MAX_CHANGE_COUNT
+            : Math.min(query.getMaxChangeCount(), MAX_CHANGE_COUNT);
+    ShardRows.scanHistory(
+        rows,
+        directoryId,
+        since,
+        Math.min(timestamp, header.getLastChangeTimestamp()),
+        (writeTimestamp, name, replacedSlot) -> {
+          if (query.getFirstWrites() && changes.containsKey(name)) {
+            overwrittenFirstWrites.putIfAbsent(name, Rows.parse(Slot.parser(), replacedSlot));
+          }
+          if ((!query.hasGet() || slots.containsKey(name))
+              && (!query.getFirstWrites()
+                  || ShardRows.isMerged(directoryId, header, writeTimestamp - 1))) {
+            changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
+          }
+          if (changes.size() > maxChangeCount) {
+            throw new RequestException(
+                ErrorCode.SNAPSHOT_EXPIRED,
+                "More than " + maxChangeCount + " names of one shard changed after changed_since");
+          }
+        });
+    checkRetained(since);
+    return changes;
+  }
+
+  private void undoLaterWrites(Map<String, Slot> changes) {
+    long lastChange = ShardRows.readHeader(rows, directoryId).getLastChangeTimestamp();
+    Set<String> undone = new HashSet<>();
+    ShardRows.scanHistory(
+        rows,
+        directoryId,
+        timestamp,
+        lastChange,
+        (unusedTimestamp, name, replacedSlot) -> {
+          boolean selected = query.hasScan() ? isInScannedRange(name) : slots.containsKey(name);
+          if ((selected || changes.containsKey(name)) && undone.add(name)) {
+            Slot slot = Rows.parse(Slot.parser(), replacedSlot);
+            changes.replace(name, slot);
+            if (selected) {
+              slots.put(name, slot);
+            }
+          }
+        });
+    checkRetained(timestamp);
+  }
+
+  private boolean isInScannedRange(String name) {
+    return Rows.compareText(name, query.getScan().getStartAfter()) > 0
+        && (resumeAfter.isEmpty() || Rows.compareText(name, resumeAfter) <= 0);
+  }
+
+  private void checkRetained(long oldestNeeded) {
+    if (oldestNeeded < horizon.getAsLong()) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, "The snapshot is older than the history horizon");
+    }
+  }
+}
