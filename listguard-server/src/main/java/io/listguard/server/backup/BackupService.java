@@ -109,11 +109,11 @@ public final class BackupService {
                 return rows.readPage(request);
               }
               if (request.getHoldEpochSecond() != 0) {
-                return rows.hasEarlierHold(request.getHoldEpochSecond())
+                return rows.hasEarlierPrefixLock(request.getHoldEpochSecond())
                     .thenApply(
-                        held ->
+                        locked ->
                             BackupPage.newBuilder()
-                                .setHeld(held && !request.getIgnoreHolds())
+                                .setHeld(locked && !request.getIgnoreHolds())
                                 .build());
               }
               return request.getAdoptedPrefix().isEmpty()
@@ -162,15 +162,17 @@ public final class BackupService {
           return entry.getFile().getObjectKey().equals(prefix + named.getName())
               || entry.getDirectory().getBackingPrefix().equals(prefix + named.getName() + "/");
         };
-    return rows.isHeld(prefix)
+    return rows.isPrefixLocked(prefix)
         .thenCompose(
-            held ->
+            locked ->
                 index
                     .takeTimestamp()
                     .thenCompose(
                         now ->
                             findImportTimestamp(
-                                request.getDirectoryId(), now, held && !request.getIgnoreHolds())))
+                                request.getDirectoryId(),
+                                now,
+                                locked && !request.getIgnoreHolds())))
         .thenCompose(
             timestamp ->
                 timestamp == 0
@@ -181,11 +183,11 @@ public final class BackupService {
   }
 
   /** Returns {@code now} for a directory that no hold will import, and 0 while one has yet to. */
-  private CompletableFuture<Long> findImportTimestamp(long directoryId, long now, boolean held) {
+  private CompletableFuture<Long> findImportTimestamp(long directoryId, long now, boolean locked) {
     return index
         .getDirectories()
         .getSlots(directoryId, List.of(), now, now)
-        .thenApply(read -> !read.merged() ? read.importTimestamp() : held ? 0 : now);
+        .thenApply(read -> !read.merged() ? read.importTimestamp() : locked ? 0 : now);
   }
 
   private CompletableFuture<Void> renewPin(long timestamp, long now) {

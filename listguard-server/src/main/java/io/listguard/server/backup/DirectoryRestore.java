@@ -185,7 +185,7 @@ final class DirectoryRestore {
         DirectoryRestore subdirectory = requireNonNull(subdirectories.get(name));
         subdirectory.inBucket = true;
         Entry file = files.get(name);
-        subdirectory.shadowed |= file != null && (object != null || isDisplaced(name, file));
+        subdirectory.shadowed |= file != null && (object != null || needsCopy(name, file));
         Optional.ofNullable(level.legacyMarkers().get(name)).ifPresent(subdirectory.markers::add);
       }
       decideOrDefer(
@@ -225,15 +225,15 @@ final class DirectoryRestore {
         && !bucket.isWrittenAfterBackup(backingObject);
   }
 
-  private boolean isDisplaced(String name, Entry file) {
+  private boolean needsCopy(String name, Entry file) {
     return !file.getFile().getObjectKey().equals(target.getPrefix() + name);
   }
 
   private void decideOrDefer(Candidates candidates) throws IOException {
     Entry file = candidates.file();
     ObjectSummary object = candidates.object();
-    boolean isDisplaced = file != null && isDisplaced(candidates.name(), file);
-    if (file != null && isDisplaced) {
+    boolean needsCopy = file != null && needsCopy(candidates.name(), file);
+    if (file != null && needsCopy) {
       bucket.addSourceKey(file.getFile().getObjectKey());
     }
     boolean added = isAdded(object);
@@ -251,7 +251,7 @@ final class DirectoryRestore {
       }
     } else if (file != null && object == null && file.getFile().getObjectKey().isEmpty()) {
       withoutObject.add(candidates);
-    } else if (isDisplaced) {
+    } else if (needsCopy) {
       displaced.add(candidates);
     } else {
       restoreName(candidates, /* hasPrefix= */ false);
@@ -358,7 +358,7 @@ final class DirectoryRestore {
     if (file == null) {
       return object != null && isAdded(object) ? FileLocator.toFile(object) : null;
     }
-    if (isDisplaced(candidates.name(), file)) {
+    if (needsCopy(candidates.name(), file)) {
       return new FileLocator(bucket)
           .locateDisplaced(file, object, backedUp.get().getRenameSecond(file));
     }

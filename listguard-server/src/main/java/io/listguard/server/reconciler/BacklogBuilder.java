@@ -11,10 +11,10 @@ final class BacklogBuilder {
   synchronized void addPending(WorkQueue queue, long count) {
     backlog.setPendingCount(backlog.getPendingCount() + count);
     switch (queue) {
-      case HOLDS, IMPORTS -> backlog.setImportCount(backlog.getImportCount() + count);
+      case PREFIX_LOCKS, IMPORTS -> backlog.setImportCount(backlog.getImportCount() + count);
       case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
           backlog.setDirectoryCount(backlog.getDirectoryCount() + count);
-      case NAMES -> backlog.setNameCount(backlog.getNameCount() + count);
+      case SLOT_TASKS -> backlog.setNameCount(backlog.getNameCount() + count);
       case CLAIMS -> backlog.setClaimCount(backlog.getClaimCount() + count);
       case RELEASED_OBJECTS ->
           backlog.setReleasedObjectCount(backlog.getReleasedObjectCount() + count);

@@ -76,7 +76,7 @@ final class BacklogCount {
           counted.thenCompose(
               unused ->
                   Futures.runAll(
-                      context.schema().getPartitions(), partition -> countRows(queue, partition)));
+                      context.rowKeys().getPartitions(), partition -> countRows(queue, partition)));
     }
     return counted
         .thenCompose(
@@ -120,14 +120,14 @@ final class BacklogCount {
     if (queue != WorkQueue.CLAIMS && queue != WorkQueue.RELEASED_OBJECTS) {
       return Optional.empty();
     }
-    String key = Schema.getObjectKey(row);
+    String key = ReconcilerKeys.getObjectKey(row);
     if (queue == WorkQueue.CLAIMS && key.startsWith(NamespacePath.RESERVED_NAME)) {
       return Optional.empty();
     }
     for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
       String subtree = key.substring(0, end + 1);
       if (!overlaps(subtree)) {
-        return Optional.of(Schema.replaceObjectKey(row, subtree).buildPrefixEnd());
+        return Optional.of(ReconcilerKeys.replaceObjectKey(row, subtree).buildPrefixEnd());
       }
     }
     return Optional.empty();
@@ -152,26 +152,28 @@ final class BacklogCount {
   private void addItem(WorkQueue queue, StoredRow row, String problem) {
     if (!problem.isEmpty()) {
       backlog.addProblems(1, problem);
-    } else if (queue == WorkQueue.NAMES && row.parse(SlotTask.parser()).getSuspectVersion() != 0) {
+    } else if (queue == WorkQueue.SLOT_TASKS
+        && row.parse(SlotTask.parser()).getSuspectVersion() != 0) {
       backlog.addPending(WorkQueue.IMPORTS, 1);
     } else {
       backlog.addPending(queue, 1);
     }
-    if (queue == WorkQueue.HOLDS || queue == WorkQueue.IMPORTS) {
+    if (queue == WorkQueue.PREFIX_LOCKS || queue == WorkQueue.IMPORTS) {
       backlog.addScannedKeys(row.parse(ImportTask.parser()).getScannedKeyCount());
     }
   }
 
   private List<Item> parseItems(WorkQueue queue, StoredRow row) {
     return switch (queue) {
-      case HOLDS, IMPORTS ->
+      case PREFIX_LOCKS, IMPORTS ->
           List.of(new Item(overlaps(row.parse(ImportTask.parser()).getPrefix())));
       case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
           List.of(new Item(overlaps(row.parse(DirectoryTask.parser()).getPrefix())));
-      case NAMES ->
+      case SLOT_TASKS ->
           List.of(
               new Item(
-                  affectsPath(Schema.getSlotKey(row)), row.parse(SlotTask.parser()).getProblem()));
+                  affectsPath(ReconcilerKeys.getSlotKey(row)),
+                  row.parse(SlotTask.parser()).getProblem()));
       case CLAIMS ->
           ClaimRows.parseClaims(row).entrySet().stream()
               .map(claim -> toItem(claim.getKey(), claim.getValue()))
@@ -202,7 +204,7 @@ final class BacklogCount {
         .thenApply(
             parent ->
                 parent.isPresent()
-                    && (slot.name().equals(Schema.MARKER_NAME)
+                    && (slot.name().equals(ReconcilerKeys.MARKER_NAME)
                         ? containsKey(parent.get())
                         : overlaps(parent.get() + slot.name() + "/")));
   }
@@ -222,7 +224,8 @@ final class BacklogCount {
   }
 
   private boolean containsKey(String key) {
-    return (key + "/").startsWith(prefix) || MarkerKeeper.getMarkerKeys(prefix).contains(key);
+    return (key + "/").startsWith(prefix)
+        || DirectoryMarkerReconciler.getMarkerKeys(prefix).contains(key);
   }
 
   private CompletableFuture<Void> countStagingObjects() {

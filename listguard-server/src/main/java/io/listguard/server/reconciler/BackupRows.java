@@ -68,7 +68,7 @@ public final class BackupRows {
     return context
         .rows()
         .scanRows(
-            context.schema().getPartitions(),
+            context.rowKeys().getPartitions(),
             Table.CLAIM.newKey(),
             rows -> {
               for (StoredRow row : rows) {
@@ -90,15 +90,15 @@ public final class BackupRows {
         .thenApply(rows -> rows.stream().map(row -> Rows.getText(row.address().key(), 1)).toList());
   }
 
-  public CompletableFuture<Boolean> isHeld(String prefix) {
-    return context.rows().isHeld(prefix);
+  public CompletableFuture<Boolean> isPrefixLocked(String prefix) {
+    return context.rows().isPrefixLocked(prefix);
   }
 
   /**
-   * Returns whether a hold from before {@code cutoffSecond} remains. A hold is dated soon after its
-   * rename or delete, and later holds must not prolong the wait.
+   * Returns whether a prefix lock from before {@code cutoffSecond} remains. A prefix lock is dated
+   * soon after its rename or delete, and later prefix locks must not prolong the wait.
    */
-  public CompletableFuture<Boolean> hasEarlierHold(long cutoffSecond) {
+  public CompletableFuture<Boolean> hasEarlierPrefixLock(long cutoffSecond) {
     long latestSecond = cutoffSecond + context.config().getRequestWindow().toSeconds();
     var found = new AtomicBoolean();
     return context
@@ -109,8 +109,8 @@ public final class BackupRows {
                 context
                     .rows()
                     .scanRows(
-                        List.of(Schema.GLOBAL_PARTITION),
-                        Table.HOLD.newKey(),
+                        List.of(ReconcilerKeys.GLOBAL_PARTITION),
+                        Table.PREFIX_LOCK.newKey(),
                         rows -> {
                           found.set(
                               rows.stream()
@@ -186,10 +186,10 @@ public final class BackupRows {
           retained.getOnlyAtPath() ? Math.max(1, now - MAX_ROW_RESTORE_TIME.toNanos()) : now;
       RowAddress address =
           retained.getOnlyAtPath()
-              ? context.schema().locateRetainedAtPath(retained.getKey())
+              ? context.rowKeys().locateRetainedAtPath(retained.getKey())
               : retained.getPrefix()
-                  ? context.schema().locateRetainedPrefix(retained.getKey())
-                  : context.schema().locateRetainedObject(retained.getKey());
+                  ? context.rowKeys().locateRetainedPrefix(retained.getKey())
+                  : context.rowKeys().locateRetainedObject(retained.getKey());
       address.put(
           transaction,
           RetainedTombstone.newBuilder()
@@ -210,7 +210,7 @@ public final class BackupRows {
   CompletableFuture<Void> retainDeleted(List<String> ownedKeys, long cutoffSecond) {
     return context
         .rows()
-        .findRows(ownedKeys, context.schema()::locateOwned)
+        .findRows(ownedKeys, context.rowKeys()::locateOwnershipRow)
         .thenCompose(
             restored ->
                 Futures.filterAll(
@@ -223,7 +223,7 @@ public final class BackupRows {
   private static void addRow(RowPage.Builder page, StoredRow row) {
     ByteString rowKey = row.address().key();
     if (Table.RELEASED_OBJECT.contains(rowKey)) {
-      String prefix = Schema.getParentPrefix(Schema.getObjectKey(row));
+      String prefix = ReconcilerKeys.getParentPrefix(ReconcilerKeys.getObjectKey(row));
       row.parse(ReleasedObject.parser())
           .getVersionsMap()
           .forEach((name, versions) -> addVersions(page, prefix + name, versions));
@@ -240,14 +240,14 @@ public final class BackupRows {
     } else if (Table.RETAINED_TOMBSTONE.contains(rowKey)) {
       RetainedTombstone tombstone = RetainedTombstones.parse(row);
       page.addRetainedKeysBuilder()
-          .setKey(Schema.getRetainedKey(row))
-          .setPrefix(Schema.isRetainedPrefix(row))
+          .setKey(ReconcilerKeys.getRetainedKey(row))
+          .setPrefix(ReconcilerKeys.isRetainedPrefix(row))
           .setEpochSecond(tombstone.getEpochSecond())
           .setVerified(tombstone.getVerified())
           .setOnlyAtPath(tombstone.getOnlyAtPath());
     } else {
       // An ownership row spells its key as a retained tombstone does.
-      Optional.of(Schema.getRetainedKey(row))
+      Optional.of(ReconcilerKeys.getRetainedKey(row))
           .filter(StagingKeys::isNaturalKey)
           .ifPresent(page::addOwnedKeys);
     }

@@ -124,9 +124,9 @@ public final class BackupSupport {
     page.getMarkerEtagsByKeyMap()
         .forEach(
             (key, etag) ->
-                MarkerKeeper.adoptMarker(
+                DirectoryMarkerReconciler.adoptMarker(
                     transaction,
-                    context.schema(),
+                    context.rowKeys(),
                     page.getDirectoryId(),
                     key,
                     Marker.newBuilder().setEtag(etag)));
@@ -163,6 +163,7 @@ public final class BackupSupport {
   private void queueMarkerTask(Transaction transaction, long directoryId) {
     context
         .recorder()
-        .addSlotTask(transaction, new SlotKey(directoryId, Schema.MARKER_NAME), Duration.ZERO);
+        .addSlotTask(
+            transaction, new SlotKey(directoryId, ReconcilerKeys.MARKER_NAME), Duration.ZERO);
   }
 }

@@ -45,10 +45,10 @@ final class BucketOwnership {
 
   /** During a restore, its value is the {@link OwnershipTerms} of the previous owner. */
   static final RowAddress INTENT =
-      new RowAddress(Schema.GLOBAL_PARTITION, Table.OWNERSHIP_INTENT.newKey().build());
+      new RowAddress(ReconcilerKeys.GLOBAL_PARTITION, Table.OWNERSHIP_INTENT.newKey().build());
 
   static final RowAddress RESTORE =
-      new RowAddress(Schema.GLOBAL_PARTITION, Table.RESTORE.newKey().build());
+      new RowAddress(ReconcilerKeys.GLOBAL_PARTITION, Table.RESTORE.newKey().build());
 
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
   private static final Duration ALARM_DURATION = Duration.ofHours(1);
@@ -80,7 +80,7 @@ final class BucketOwnership {
     ownTerms = objects.getOwnTerms();
     confirmation =
         new RowAddress(
-            Schema.GLOBAL_PARTITION,
+            ReconcilerKeys.GLOBAL_PARTITION,
             Table.BUCKET_OWNER.newKey().add(context.config().incarnation()).build());
   }
 
@@ -233,7 +233,7 @@ final class BucketOwnership {
             .own()
             .filter(own -> confirmed && (known == null || !known.etag().equals(own.etag())))
             .filter(
-                own -> own.lastModified().plus(getVisibilityDelay()).isBefore(listing.startTime()));
+                own -> own.lastModified().plus(getListingDelay()).isBefore(listing.startTime()));
     if (unread.isEmpty()) {
       return completedFuture(null);
     }
@@ -248,7 +248,7 @@ final class BucketOwnership {
         });
   }
 
-  private Duration getVisibilityDelay() {
+  private Duration getListingDelay() {
     return context.config().lagBound().plus(context.config().clockMargin());
   }
 
@@ -302,7 +302,7 @@ final class BucketOwnership {
   private CompletableFuture<Void> rewriteObject(Listing first) {
     return context
         .scheduler()
-        .sleep(getVisibilityDelay())
+        .sleep(getListingDelay())
         .thenCompose(unused -> verifyOwnership())
         .thenCompose(
             second -> {
@@ -323,7 +323,7 @@ final class BucketOwnership {
     requireIndexNotLost(listing, rows);
     requireNoOtherOwner(listing);
     Duration rewriteTime =
-        objects.getCheckInterval().plus(context.config().getSettleTime().multipliedBy(2));
+        objects.getCheckInterval().plus(context.config().getVisibilityDelay().multipliedBy(2));
     if (listing.own().isEmpty() && isWithin(lastWithOtherOwner, rewriteTime)) {
       throw recordConflict(
           ErrorCode.PRECONDITION_FAILED,
@@ -336,7 +336,7 @@ final class BucketOwnership {
         .thenCompose(
             rows -> rows.containsKey(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
         .thenCompose(unused -> objects.putOwnObject(ownTerms, listing))
-        .thenCompose(unused -> context.scheduler().sleep(getVisibilityDelay()))
+        .thenCompose(unused -> context.scheduler().sleep(getListingDelay()))
         .thenCompose(unused -> objects.listObjects())
         .thenAccept(this::requireNoOtherOwner)
         .thenCompose(unused -> beginInsert(confirmation).commit())

@@ -100,7 +100,7 @@ record BucketTakeover(
                     .setOwnershipKey(objects.getOwnKey())
                     .setDelayMillis(previous.getLifetimeMillis() + marginMillis)
                     .setUnboundedCompletions(previous.getUnboundedCompletions())
-                    .setSettleMillis(context.config().getSettleTime().toMillis())
+                    .setSettleMillis(context.config().getVisibilityDelay().toMillis())
                     .build());
   }
 

@@ -30,7 +30,7 @@ record ClaimAttempt(String key, Claim claim, FileEntry source, Consumer<Transact
             .setDirectoryId(view.directory().getId())
             .setName(name)
             .setSlotVersion(slot.getVersion());
-    RowAddress owned = context.schema().locateOwned(key);
+    RowAddress owned = context.rowKeys().locateOwnershipRow(key);
     return new ClaimAttempt(
         key,
         Claim.newBuilder()

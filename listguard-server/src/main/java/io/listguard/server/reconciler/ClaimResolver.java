@@ -34,13 +34,14 @@ import org.jspecify.annotations.Nullable;
  * Decides from the store what follows a claim: the switch to a copy, another attempt or its end.
  *
  * <p>Invariant: a claim outlives its effects. It is resolved only from a listing that started after
- * the store's clock passed the deadline plus the settle time, so the store's answer is current for
- * every key without a claim. Lag past the bound cannot lose data: an entry switches only to a copy
- * that the store acknowledged or that bears the claim's stamp, and a key stays owned until then.
+ * the store's clock passed the deadline plus the visibility delay, so the store's answer is current
+ * for every key without a claim. Lag past the bound cannot lose data: an entry switches only to a
+ * copy that the store acknowledged or that bears the claim's stamp, and a key stays owned until
+ * then.
  */
 final class ClaimResolver {
   /** What the store shows at a claimed key. */
-  private enum Occupant {
+  private enum ObjectState {
     NONE,
     EXPECTED,
     FOREIGN
@@ -53,7 +54,7 @@ final class ClaimResolver {
     }
   }
 
-  private record Finding(SettledClaim settled, Occupant occupant, ObjectSummary object) {
+  private record ClaimObservation(SettledClaim settled, ObjectState state, ObjectSummary object) {
     long getEpochSecond() {
       return object.lastModified().getEpochSecond();
     }
@@ -61,11 +62,11 @@ final class ClaimResolver {
 
   /** What follows the claims of one row. Each is in exactly one of the lists. */
   private static final class RowDecision {
-    final List<Finding> verifiedWrites = new ArrayList<>();
+    final List<ClaimObservation> verifiedWrites = new ArrayList<>();
     final List<SettledClaim> verifiedDeletes = new ArrayList<>();
 
     /** The claims whose object another producer has replaced. */
-    final List<Finding> replacedObjects = new ArrayList<>();
+    final List<ClaimObservation> replacedObjects = new ArrayList<>();
 
     final List<ClaimAttempt> attempts = new ArrayList<>();
     final List<SettledClaim> postponed = new ArrayList<>();
@@ -89,14 +90,14 @@ final class ClaimResolver {
   }
 
   private final ReconcilerContext context;
-  private final Schema schema;
+  private final ReconcilerKeys rowKeys;
   private final ClaimSender sender;
   private final UploadFence fence;
   private final CopyChecker checker;
 
   ClaimResolver(ReconcilerContext context, ClaimSender sender, ObjectWriter writer) {
     this.context = context;
-    this.schema = context.schema();
+    this.rowKeys = context.rowKeys();
     this.sender = sender;
     this.fence = new UploadFence(context, writer);
     this.checker = new CopyChecker(context, writer);
@@ -109,7 +110,7 @@ final class ClaimResolver {
         .readTime()
         .thenCompose(
             now -> {
-              Instant settledUpTo = now.minus(context.config().getSettleTime());
+              Instant settledUpTo = now.minus(context.config().getVisibilityDelay());
               List<SettledClaim> settled = new ArrayList<>();
               List<StoredRow> unfencedRows = new ArrayList<>();
               for (StoredRow row : rows) {
@@ -145,7 +146,8 @@ final class ClaimResolver {
                         .setEtag(etag)
                         .setVersions(
                             released.getVersionsOrDefault(
-                                Schema.getLastName(key), ReleasedVersions.getDefaultInstance()));
+                                ReconcilerKeys.getLastName(key),
+                                ReleasedVersions.getDefaultInstance()));
                 settled.add(new SettledClaim(key, claim.build(), row));
               });
     }
@@ -154,7 +156,7 @@ final class ClaimResolver {
 
   private CompletableFuture<Void> resolveSettled(List<SettledClaim> claims) {
     return context.forEachGroup(
-        claims, settled -> Schema.getParentPrefix(settled.key()), this::resolveSiblings);
+        claims, settled -> ReconcilerKeys.getParentPrefix(settled.key()), this::resolveSiblings);
   }
 
   private CompletableFuture<Void> resolveSiblings(String prefix, List<SettledClaim> claims) {
@@ -163,32 +165,33 @@ final class ClaimResolver {
         .probe()
         .observeKeys(prefix, Lists.transform(claims, SettledClaim::key))
         .thenCompose(
-            observation ->
+            listing ->
                 Futures.mapAll(
                     claims,
-                    settled -> identifyOccupant(settled, observation.objects().get(settled.key()))))
+                    settled -> classifyObject(settled, listing.objects().get(settled.key()))))
         .thenCompose(
-            findings ->
+            observations ->
                 Futures.runAll(
                     Multimaps.index(
-                            findings,
-                            finding -> finding.settled().claim().getWrite().getDirectoryId())
+                            observations,
+                            observed -> observed.settled().claim().getWrite().getDirectoryId())
                         .asMap()
                         .values(),
-                    group -> resolveFindings(group, observedNanos)));
+                    group -> resolveObservations(group, observedNanos)));
   }
 
-  private CompletableFuture<Finding> identifyOccupant(
+  private CompletableFuture<ClaimObservation> classifyObject(
       SettledClaim settled, @Nullable ObjectSummary object) {
     if (object == null) {
       return completedFuture(
-          new Finding(
-              settled, Occupant.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
+          new ClaimObservation(
+              settled, ObjectState.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
     }
     return isExpectedObject(settled.claim(), object)
         .thenApply(
             expected ->
-                new Finding(settled, expected ? Occupant.EXPECTED : Occupant.FOREIGN, object));
+                new ClaimObservation(
+                    settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object));
   }
 
   /** An ETag does not identify a version, since a direct writer may store the same bytes again. */
@@ -228,31 +231,31 @@ final class ClaimResolver {
         : context.config().getLatestWriteSecond(claim.getDeadlineEpochSecond());
   }
 
-  /** {@code findings} are either all deletes, or all writes for one directory. */
-  private CompletableFuture<Void> resolveFindings(
-      Collection<Finding> findings, long observedNanos) {
-    Claim first = findings.iterator().next().settled().claim();
+  /** {@code observations} are either all deletes, or all writes for one directory. */
+  private CompletableFuture<Void> resolveObservations(
+      Collection<ClaimObservation> observations, long observedNanos) {
+    Claim first = observations.iterator().next().settled().claim();
     CompletableFuture<Optional<DirectoryView>> directory =
         first.hasWrite()
             ? context.readDirectory(
                 first.getWrite().getDirectoryId(),
-                findings.stream()
-                    .map(finding -> finding.settled().claim().getWrite().getName())
+                observations.stream()
+                    .map(observed -> observed.settled().claim().getWrite().getName())
                     .toList())
             : completedFuture(Optional.empty());
     return directory.thenComposeAsync(
         view -> {
           var resolution = new Resolution(view);
           return resolution
-              .readSources(findings)
-              .thenCompose(unused -> resolution.checkCopies(findings))
-              .thenCompose(unused -> Futures.mapAll(findings, resolution::confirmStamp))
+              .readSources(observations)
+              .thenCompose(unused -> resolution.checkCopies(observations))
+              .thenCompose(unused -> Futures.mapAll(observations, resolution::confirmStamp))
               .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
         },
         context.scheduler());
   }
 
-  /** The decisions on one group of findings. */
+  /** The decisions on one group of observations. */
   private final class Resolution {
     private final Optional<DirectoryView> view;
 
@@ -263,7 +266,7 @@ final class ClaimResolver {
     private Map<String, CopyChecker.Rejection> rejectedCopies = Map.of();
     private final Map<StoredRow, RowDecision> decisions = new LinkedHashMap<>();
 
-    private final List<SettledClaim> contradictedClaims = new ArrayList<>();
+    private final List<SettledClaim> lagViolationClaims = new ArrayList<>();
 
     Resolution(Optional<DirectoryView> view) {
       this.view = view;
@@ -274,19 +277,20 @@ final class ClaimResolver {
     }
 
     /** Reads the sources of the copies that have failed, and those of copied markers. */
-    CompletableFuture<Void> readSources(Collection<Finding> findings) {
+    CompletableFuture<Void> readSources(Collection<ClaimObservation> observations) {
       if (view.isEmpty()) {
         return completedFuture(null);
       }
       List<String> uncopiedNames =
-          findings.stream()
-              .filter(finding -> finding.occupant() != Occupant.EXPECTED)
-              .map(finding -> finding.settled().claim().getWrite().getName())
+          observations.stream()
+              .filter(observed -> observed.state() != ObjectState.EXPECTED)
+              .map(observed -> observed.settled().claim().getWrite().getName())
               .toList();
       boolean copiesMarker =
-          findings.stream()
+          observations.stream()
               .anyMatch(
-                  finding -> !finding.settled().claim().getWrite().getSourceMarkerKey().isEmpty());
+                  observed ->
+                      !observed.settled().claim().getWrite().getSourceMarkerKey().isEmpty());
       return new DirectChanges(context)
           .findReplacedSources(view.get(), uncopiedNames)
           .thenAcceptBoth(
@@ -295,7 +299,7 @@ final class ClaimResolver {
                   : completedFuture(List.<StoredRow>of()),
               (replaced, rows) -> {
                 replacedSources = replaced;
-                markers = Maps.uniqueIndex(rows, MarkerKeeper::getObjectKey);
+                markers = Maps.uniqueIndex(rows, DirectoryMarkerReconciler::getObjectKey);
               });
     }
 
@@ -303,16 +307,16 @@ final class ClaimResolver {
     private FileEntry getSource(Claim claim) {
       StoredRow marker = markers.get(claim.getWrite().getSourceMarkerKey());
       return marker != null
-          ? MarkerKeeper.toSource(marker)
+          ? DirectoryMarkerReconciler.toSource(marker)
           : view.map(live -> live.getSlot(claim.getWrite().getName()).getEntry().getFile())
               .orElse(FileEntry.getDefaultInstance());
     }
 
-    CompletableFuture<Void> checkCopies(Collection<Finding> findings) {
+    CompletableFuture<Void> checkCopies(Collection<ClaimObservation> observations) {
       List<ClaimAttempt> shownCopies =
-          findings.stream()
-              .filter(finding -> finding.occupant() == Occupant.EXPECTED)
-              .map(Finding::settled)
+          observations.stream()
+              .filter(observed -> observed.state() == ObjectState.EXPECTED)
+              .map(ClaimObservation::settled)
               .map(
                   settled ->
                       new ClaimAttempt(
@@ -324,12 +328,12 @@ final class ClaimResolver {
       return checker.checkCopies(shownCopies).thenAccept(found -> rejectedCopies = found);
     }
 
-    CompletableFuture<Void> run(Collection<Finding> findings, long observedNanos) {
-      for (Finding finding : findings) {
-        if (finding.settled().claim().hasWrite()) {
-          resolveWrite(finding);
+    CompletableFuture<Void> run(Collection<ClaimObservation> observations, long observedNanos) {
+      for (ClaimObservation observed : observations) {
+        if (observed.settled().claim().hasWrite()) {
+          resolveWrite(observed);
         } else {
-          resolveDelete(finding);
+          resolveDelete(observed);
         }
       }
       List<List<ClaimAttempt>> attempts = new ArrayList<>();
@@ -358,14 +362,14 @@ final class ClaimResolver {
                   decision.postponed.stream()
                       .map(settled -> Map.of(settled.key(), settled.claim())),
                   decision.attempts.stream().map(attempt -> Map.of(attempt.key(), attempt.claim())))
-              .map(claim -> ClaimRows.createRow(schema, claim))
+              .map(claim -> ClaimRows.createRow(rowKeys, claim))
               .toList();
       remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
       row.delete(transaction);
       remainingRows.forEach(remaining -> remaining.put(transaction));
       decision.taskChanges.forEach(change -> change.accept(transaction));
       decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
-      decision.replacedObjects.forEach(finding -> leaveObject(transaction, finding));
+      decision.replacedObjects.forEach(observed -> leaveObject(transaction, observed));
       view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
     }
 
@@ -392,18 +396,19 @@ final class ClaimResolver {
           && (StagingKeys.isStagingKey(settled.key())
               || settled.key().equals(view.get().prefix() + write.getName())
               || (copiesMarker
-                  && MarkerKeeper.getMarkerKeys(view.get().prefix()).contains(settled.key())));
+                  && DirectoryMarkerReconciler.getMarkerKeys(view.get().prefix())
+                      .contains(settled.key())));
     }
 
     /** A copy that is about to be deleted may have been rewritten directly with the same bytes. */
-    CompletableFuture<Finding> confirmStamp(Finding finding) {
-      SettledClaim settled = finding.settled();
+    CompletableFuture<ClaimObservation> confirmStamp(ClaimObservation observed) {
+      SettledClaim settled = observed.settled();
       if (!settled.claim().hasWrite()
-          || finding.occupant() != Occupant.EXPECTED
+          || observed.state() != ObjectState.EXPECTED
           || !StagingKeys.isNaturalKey(settled.key())
-          || isEmptyMarker(settled.claim(), finding.object())
+          || isEmptyMarker(settled.claim(), observed.object())
           || isCurrent(settled)) {
-        return completedFuture(finding);
+        return completedFuture(observed);
       }
       return context
           .probe()
@@ -412,32 +417,32 @@ final class ClaimResolver {
               head ->
                   head.isPresent()
                           && head.get().summary().lastModified().getEpochSecond()
-                              >= finding.getEpochSecond()
+                              >= observed.getEpochSecond()
                           && !ObjectWriter.hasStamp(head.get(), settled.claim())
-                      ? new Finding(settled, Occupant.FOREIGN, finding.object())
-                      : finding);
+                      ? new ClaimObservation(settled, ObjectState.FOREIGN, observed.object())
+                      : observed);
     }
 
-    private void resolveWrite(Finding finding) {
-      SettledClaim settled = finding.settled();
+    private void resolveWrite(ClaimObservation observed) {
+      SettledClaim settled = observed.settled();
       Claim claim = settled.claim();
       String name = claim.getWrite().getName();
-      if (claim.getAcknowledged() && finding.occupant() == Occupant.NONE) {
-        contradictedClaims.add(settled);
+      if (claim.getAcknowledged() && observed.state() == ObjectState.NONE) {
+        lagViolationClaims.add(settled);
       }
       if (!isCurrent(settled)) {
         // Whatever changed the slot or the path has queued its own task.
-        discardWrite(finding);
-      } else if (finding.occupant() != Occupant.EXPECTED && replacedSources.containsKey(name)) {
+        discardWrite(observed);
+      } else if (observed.state() != ObjectState.EXPECTED && replacedSources.containsKey(name)) {
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
-      } else if (finding.occupant() == Occupant.NONE) {
+      } else if (observed.state() == ObjectState.NONE) {
         retry(settled, getSource(claim));
-      } else if (finding.occupant() == Occupant.FOREIGN) {
+      } else if (observed.state() == ObjectState.FOREIGN) {
         postponeForForeignObject(settled);
       } else if (rejectedCopies.containsKey(settled.key())) {
-        rejectCopy(view.get(), finding, rejectedCopies.get(settled.key()));
+        rejectCopy(view.get(), observed, rejectedCopies.get(settled.key()));
       } else if (switchedNames.add(name)) {
-        getDecision(settled).verifiedWrites.add(finding);
+        getDecision(settled).verifiedWrites.add(observed);
       } else {
         // A second switch in this transaction would replace the first and leak its copy. This claim
         // waits for the next scan, which finds the slot changed.
@@ -459,25 +464,26 @@ final class ClaimResolver {
           });
     }
 
-    private void rejectCopy(DirectoryView live, Finding finding, CopyChecker.Rejection rejection) {
-      SettledClaim settled = finding.settled();
+    private void rejectCopy(
+        DirectoryView live, ClaimObservation observed, CopyChecker.Rejection rejection) {
+      SettledClaim settled = observed.settled();
       if (!rejection.incomplete()) {
         postpone(settled, rejection.problem());
         return;
       }
       String name = settled.claim().getWrite().getName();
-      discardWrite(finding);
+      discardWrite(observed);
       getDecision(settled)
           .taskChanges
           .add(transaction -> checker.queueRetry(transaction, live, name, rejection.problem()));
     }
 
     /** Turns a write that is no longer needed into the delete of what it wrote. */
-    private void discardWrite(Finding finding) {
-      SettledClaim settled = finding.settled();
+    private void discardWrite(ClaimObservation observed) {
+      SettledClaim settled = observed.settled();
       long latestSecond = getLatestOwnSecond(settled.claim());
-      if (finding.occupant() == Occupant.FOREIGN || finding.getEpochSecond() > latestSecond) {
-        getDecision(settled).replacedObjects.add(finding);
+      if (observed.state() == ObjectState.FOREIGN || observed.getEpochSecond() > latestSecond) {
+        getDecision(settled).replacedObjects.add(observed);
         return;
       }
       Claim.Builder delete =
@@ -485,40 +491,41 @@ final class ClaimResolver {
       delete
           .getVersionsBuilder()
           .setEpochSecond(
-              finding.occupant() == Occupant.NONE ? latestSecond : finding.getEpochSecond());
-      resolveDelete(new Finding(settled.withClaim(delete), finding.occupant(), finding.object()));
+              observed.state() == ObjectState.NONE ? latestSecond : observed.getEpochSecond());
+      resolveDelete(
+          new ClaimObservation(settled.withClaim(delete), observed.state(), observed.object()));
     }
 
-    private void resolveDelete(Finding finding) {
-      SettledClaim settled = finding.settled();
+    private void resolveDelete(ClaimObservation observed) {
+      SettledClaim settled = observed.settled();
       Claim claim = settled.claim();
-      if (finding.occupant() == Occupant.FOREIGN) {
+      if (observed.state() == ObjectState.FOREIGN) {
         // An object that is not newer may be a stale answer, behind which the released one remains.
         // Within one second the order never becomes known, so both stay hidden.
-        if (finding.getEpochSecond() > claim.getVersions().getEpochSecond()
-            || (finding.getEpochSecond() == claim.getVersions().getEpochSecond()
-                && finding.getEpochSecond() <= claim.getVersions().getHiddenEpochSecond())) {
-          getDecision(settled).replacedObjects.add(finding);
+        if (observed.getEpochSecond() > claim.getVersions().getEpochSecond()
+            || (observed.getEpochSecond() == claim.getVersions().getEpochSecond()
+                && observed.getEpochSecond() <= claim.getVersions().getHiddenEpochSecond())) {
+          getDecision(settled).replacedObjects.add(observed);
         } else {
           postponeForForeignObject(settled);
         }
-      } else if (finding.occupant() == Occupant.NONE
+      } else if (observed.state() == ObjectState.NONE
           && (claim.getAcknowledged() || !claim.getProblem().isEmpty())) {
         getDecision(settled).verifiedDeletes.add(settled);
       } else {
         if (claim.getAcknowledged()) {
-          contradictedClaims.add(settled);
+          lagViolationClaims.add(settled);
         }
         Claim.Builder renewed = claim.toBuilder();
-        if (finding.occupant() == Occupant.EXPECTED) {
-          renewed.setEtag(finding.object().etag());
+        if (observed.state() == ObjectState.EXPECTED) {
+          renewed.setEtag(observed.object().etag());
         }
         if (claim.getVersions().getEpochSecond() == 0) {
           renewed
               .getVersionsBuilder()
               .setEpochSecond(
-                  finding.occupant() == Occupant.EXPECTED
-                      ? finding.getEpochSecond()
+                  observed.state() == ObjectState.EXPECTED
+                      ? observed.getEpochSecond()
                       : context.clock().getLastEpochSecond());
         }
         // A key that looks absent is deleted too, or lag past the bound would leak its object.
@@ -546,7 +553,7 @@ final class ClaimResolver {
                       settled.claim().getDeadlineEpochSecond(),
                       context.clock().getLastEpochSecond()))
               .setDueTimestamp(
-                  context.recorder().getDueTimestamp(context.config().getSettleTime()));
+                  context.recorder().getDueTimestamp(context.config().getVisibilityDelay()));
       getDecision(settled).postponed.add(settled.withClaim(claim));
     }
 
@@ -554,7 +561,7 @@ final class ClaimResolver {
     private CompletableFuture<Void> reportLagViolations() {
       return context
           .rows()
-          .findRows(contradictedClaims, settled -> settled.row().address())
+          .findRows(lagViolationClaims, settled -> settled.row().address())
           .thenAccept(rows -> rows.forEach(this::reportIfUnchanged));
     }
 
@@ -571,17 +578,17 @@ final class ClaimResolver {
     }
   }
 
-  private void leaveObject(Transaction transaction, Finding finding) {
-    String key = finding.settled().key();
-    schema.locateOwned(key).delete(transaction);
-    long hiddenSecond = finding.settled().claim().getVersions().getHiddenEpochSecond();
-    if (finding.getEpochSecond() <= hiddenSecond) {
+  private void leaveObject(Transaction transaction, ClaimObservation observed) {
+    String key = observed.settled().key();
+    rowKeys.locateOwnershipRow(key).delete(transaction);
+    long hiddenSecond = observed.settled().claim().getVersions().getHiddenEpochSecond();
+    if (observed.getEpochSecond() <= hiddenSecond) {
       context.retained().retainClaimed(transaction, key, hiddenSecond, /* verified= */ false);
     }
   }
 
   private void endDelete(Transaction transaction, SettledClaim settled) {
-    schema.locateOwned(settled.key()).delete(transaction);
+    rowKeys.locateOwnershipRow(settled.key()).delete(transaction);
     if (StagingKeys.isNaturalKey(settled.key())) {
       Claim claim = settled.claim();
       context
@@ -598,28 +605,28 @@ final class ClaimResolver {
   private void switchToCopies(
       Transaction transaction,
       DirectoryView view,
-      List<Finding> findings,
+      List<ClaimObservation> observations,
       Map<String, StoredRow> markers) {
     Map<SlotKey, WorkRecorder.ReleasedFile> sources = new LinkedHashMap<>();
-    for (Finding finding : findings) {
-      String key = finding.settled().key();
-      Claim.Write write = finding.settled().claim().getWrite();
+    for (ClaimObservation observed : observations) {
+      String key = observed.settled().key();
+      Claim.Write write = observed.settled().claim().getWrite();
       SlotKey slot = view.getSlotKey(write.getName());
-      boolean marker = write.getName().equals(Schema.MARKER_NAME);
+      boolean marker = write.getName().equals(ReconcilerKeys.MARKER_NAME);
       if (marker) {
         StoredRow source = markers.get(write.getSourceMarkerKey());
-        Schema.locateMarker(slot.directoryId(), key)
+        ReconcilerKeys.locateMarker(slot.directoryId(), key)
             .put(
                 transaction,
-                MarkerFinder.describeMarker(finding.object()).setAdopted(source != null).build());
+                MarkerFinder.describeMarker(observed.object()).setAdopted(source != null).build());
         if (source != null) {
-          MarkerKeeper.releaseMarker(
+          DirectoryMarkerReconciler.releaseMarker(
               transaction, context.recorder(), source, /* anyBeforeSecond= */ 0);
         }
       } else {
         Entry entry = view.getSlot(write.getName()).getEntry();
         view.requireUnchanged(transaction, write.getName());
-        transaction.relocateEntry(slot, moveToCopy(entry, finding));
+        transaction.relocateEntry(slot, moveToCopy(entry, observed));
         sources.put(
             slot,
             new WorkRecorder.ReleasedFile(
@@ -632,8 +639,8 @@ final class ClaimResolver {
     context.recorder().releaseFiles(transaction, sources);
   }
 
-  private static Entry moveToCopy(Entry entry, Finding finding) {
-    ObjectSummary copy = finding.object();
+  private static Entry moveToCopy(Entry entry, ClaimObservation observed) {
+    ObjectSummary copy = observed.object();
     // At a staging key the ETag is always stored, which tells a copy from a client's upload.
     boolean redundantEtag =
         copy.etag().equals(entry.getFile().getEtag()) && !StagingKeys.isStagingKey(copy.key());
@@ -641,7 +648,7 @@ final class ClaimResolver {
         .setFile(
             entry.getFile().toBuilder()
                 .setObjectKey(copy.key())
-                .setCopyEpochSecond(finding.getEpochSecond())
+                .setCopyEpochSecond(observed.getEpochSecond())
                 .setObjectEtag(redundantEtag ? "" : copy.etag())
                 .clearRenameEpochSecond())
         .build();

@@ -22,9 +22,9 @@ final class ClaimRows {
   private ClaimRows() {}
 
   /** Returns the row for {@code claims}, whose keys have the same parent prefix. */
-  static StoredRow createRow(Schema schema, Map<String, Claim> claims) {
+  static StoredRow createRow(ReconcilerKeys rowKeys, Map<String, Claim> claims) {
     String firstKey = Collections.min(claims.keySet(), Rows::compareText);
-    int prefixLength = Schema.getParentPrefix(firstKey).length();
+    int prefixLength = ReconcilerKeys.getParentPrefix(firstKey).length();
     Claim.Builder first = requireNonNull(claims.get(firstKey)).toBuilder();
     claims.forEach(
         (key, claim) -> {
@@ -32,14 +32,14 @@ final class ClaimRows {
             first.putSiblings(key.substring(prefixLength), claim);
           }
         });
-    return new StoredRow(schema.locateClaim(firstKey), first.build().toByteString());
+    return new StoredRow(rowKeys.locateClaim(firstKey), first.build().toByteString());
   }
 
   /** Returns the claims of {@code row} by object key. */
   static Map<String, Claim> parseClaims(StoredRow row) {
     Claim first = row.parse(Claim.parser());
-    String firstKey = Schema.getObjectKey(row);
-    String prefix = Schema.getParentPrefix(firstKey);
+    String firstKey = ReconcilerKeys.getObjectKey(row);
+    String prefix = ReconcilerKeys.getParentPrefix(firstKey);
     Map<String, Claim> claims = new LinkedHashMap<>();
     claims.put(firstKey, first.toBuilder().clearSiblings().build());
     first.getSiblingsMap().forEach((name, claim) -> claims.put(prefix + name, claim));
@@ -48,11 +48,11 @@ final class ClaimRows {
 
   /** Scans the claims of the siblings of {@code key} for its own. */
   static CompletableFuture<Optional<Claim>> findClaim(RowFinder rows, String key) {
-    RowAddress address = rows.schema().locateClaim(key);
+    RowAddress address = rows.rowKeys().locateClaim(key);
     List<Claim> found = new ArrayList<>();
     return rows.scanRows(
             List.of(address.partition()),
-            rows.schema().locateClaim(Schema.getParentPrefix(key)).key(),
+            rows.rowKeys().locateClaim(ReconcilerKeys.getParentPrefix(key)).key(),
             RowFinder.getSuccessor(address.key()),
             page -> {
               page.stream()

@@ -92,7 +92,7 @@ final class ClaimSender {
 
   private BatchKey getBatchKey(ClaimAttempt attempt) {
     return new BatchKey(
-        Schema.getParentPrefix(attempt.key()),
+        ReconcilerKeys.getParentPrefix(attempt.key()),
         attempt.claim().hasWrite(),
         LongMath.log2(getWindow(attempt).toSeconds(), RoundingMode.FLOOR));
   }
@@ -148,7 +148,7 @@ final class ClaimSender {
     Duration window = Collections.max(Lists.transform(planned, this::getWindow));
     long deadline = now.plus(window).getEpochSecond();
     long dueTimestamp =
-        context.recorder().getDueTimestamp(window.plus(context.config().getSettleTime()));
+        context.recorder().getDueTimestamp(window.plus(context.config().getVisibilityDelay()));
     List<ClaimAttempt> attempts =
         planned.stream()
             .map(
@@ -173,7 +173,7 @@ final class ClaimSender {
 
   private StoredRow createRow(List<ClaimAttempt> attempts) {
     return ClaimRows.createRow(
-        context.schema(),
+        context.rowKeys(),
         Maps.transformValues(Maps.uniqueIndex(attempts, ClaimAttempt::key), ClaimAttempt::claim));
   }
 

@@ -122,11 +122,11 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
    * Queues the next copy of the slot {@code name}, whose task reports {@code problem} meanwhile.
    */
   void queueRetry(Transaction transaction, DirectoryView view, String name, String problem) {
-    if (!name.equals(Schema.MARKER_NAME)) {
+    if (!name.equals(ReconcilerKeys.MARKER_NAME)) {
       view.requireUnchanged(transaction, name);
     }
     Duration delay = context.config().lagBound().multipliedBy(RETRY_DELAY_LAG_BOUNDS);
-    Schema.locateSlotTask(transaction, view.getSlotKey(name))
+    ReconcilerKeys.locateSlotTask(transaction, view.getSlotKey(name))
         .put(transaction, context.recorder().createSlotTask(delay).setProblem(problem).build());
   }
 }

@@ -63,9 +63,10 @@ record DirectChanges(ReconcilerContext context) {
                     if (!matchesEntry(observation.objects().get(key), named.getSlot())) {
                       SlotTask task = createSuspectTask(named.getSlot());
                       changes.add(
-                          context.schema().getPartition(key),
+                          context.rowKeys().getPartition(key),
                           transaction ->
-                              Schema.locateSlotTask(transaction, view.getSlotKey(named.getName()))
+                              ReconcilerKeys.locateSlotTask(
+                                      transaction, view.getSlotKey(named.getName()))
                                   .put(transaction, task));
                     }
                   });
@@ -76,7 +77,7 @@ record DirectChanges(ReconcilerContext context) {
   private SlotTask createSuspectTask(Slot slot) {
     return context
         .recorder()
-        .createSlotTask(context.config().getSettleTime())
+        .createSlotTask(context.config().getVisibilityDelay())
         .setSuspectVersion(slot.getVersion())
         .build();
   }
@@ -172,7 +173,7 @@ record DirectChanges(ReconcilerContext context) {
             Multimaps.index(
                     Collections2.filter(
                         names, name -> StagingKeys.isNaturalKey(getSourceKey.apply(name))),
-                    name -> Schema.getParentPrefix(getSourceKey.apply(name)))
+                    name -> ReconcilerKeys.getParentPrefix(getSourceKey.apply(name)))
                 .asMap()
                 .entrySet(),
             siblings ->
@@ -231,7 +232,7 @@ record DirectChanges(ReconcilerContext context) {
         // A tombstone would hide the object from later imports if the store showed it again.
         transaction.clearSlot(slot);
       }
-      context.schema().locateOwned(file.getObjectKey()).delete(transaction);
+      context.rowKeys().locateOwnershipRow(file.getObjectKey()).delete(transaction);
     }
     if (object == null || renamed) {
       context.recorder().addSlotTask(transaction, slot, Duration.ZERO);

@@ -83,7 +83,7 @@ record Explainer(ReconcilerContext context) {
     String key = explanation.getStoreKey();
     return context
         .probe()
-        .observeNames(Schema.getParentPrefix(key), List.of(key))
+        .observeNames(ReconcilerKeys.getParentPrefix(key), List.of(key))
         .thenAccept(
             observation ->
                 explanation
@@ -97,10 +97,10 @@ record Explainer(ReconcilerContext context) {
                         ClaimRows.findClaim(context.rows(), form)
                             .thenApply(found -> found.map(claim -> describeClaim(form, claim)))))
         .thenAccept(notes -> notes.forEach(note -> note.ifPresent(explanation::addNotes)))
-        .thenCompose(unused -> context.rows().isHeld(key + "/"))
+        .thenCompose(unused -> context.rows().isPrefixLocked(key + "/"))
         .thenAccept(
-            held -> {
-              if (held) {
+            locked -> {
+              if (locked) {
                 explanation.addNotes(
                     "Nothing is copied to this key until a renamed or deleted directory above it has been imported");
               }
@@ -117,6 +117,6 @@ record Explainer(ReconcilerContext context) {
             claim.hasWrite() ? "write" : "delete",
             key,
             Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
-                .plus(context.config().getSettleTime()));
+                .plus(context.config().getVisibilityDelay()));
   }
 }

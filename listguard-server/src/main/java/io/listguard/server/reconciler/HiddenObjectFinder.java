@@ -65,7 +65,7 @@ record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, StoreProbe
   CompletableFuture<List<HiddenObject>> findHidden(
       Collection<String> keys, Predicate<String> isSuspect) {
     return Futures.mapAll(
-            Multimaps.index(keys, Schema::getListingPrefix).asMap().entrySet(),
+            Multimaps.index(keys, ReconcilerKeys::getListingPrefix).asMap().entrySet(),
             siblings -> new Siblings(siblings.getKey(), isSuspect).findHidden(siblings.getValue()))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
@@ -193,17 +193,17 @@ record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, StoreProbe
       }
     }
 
-    /** An owned or held object belongs to a renamed file, or is about to be deleted. */
+    /** An owned or locked object belongs to a renamed file, or is about to be deleted. */
     private CompletableFuture<Void> removeReferenced() {
       Set<String> unindexedKeys =
           Maps.filterValues(kinds, Finding.Kind.UNINDEXED_OBJECT::equals).keySet();
       Function<String, String> getNameKey = key -> prefix + StoreView.getName(prefix, key);
       return unindexedKeys.isEmpty()
           ? completedFuture(null)
-          : rows.isHeld(prefix)
+          : rows.isPrefixLocked(prefix)
               .thenCompose(
-                  held ->
-                      held
+                  locked ->
+                      locked
                           ? completedFuture(List.<String>of())
                           : rows.findUnreferenced(
                               unindexedKeys.stream().map(getNameKey).distinct().toList()))

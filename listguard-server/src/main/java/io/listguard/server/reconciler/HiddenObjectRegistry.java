@@ -42,7 +42,7 @@ record HiddenObjectRegistry(
         .expandInvalidPrefixes(keys)
         .thenCompose(
             expanded ->
-                rows.findSparseRows(expanded, Schema::locateHidden)
+                rows.findSparseRows(expanded, ReconcilerKeys::locateHidden)
                     .thenCompose(
                         known ->
                             finder.findHidden(
@@ -72,8 +72,9 @@ record HiddenObjectRegistry(
     objects.forEach(
         object ->
             changes.add(
-                Schema.GLOBAL_PARTITION,
-                transaction -> Schema.locateHidden(object.getKey()).put(transaction, object)));
+                ReconcilerKeys.GLOBAL_PARTITION,
+                transaction ->
+                    ReconcilerKeys.locateHidden(object.getKey()).put(transaction, object)));
     return changes.commit();
   }
 
@@ -99,7 +100,8 @@ record HiddenObjectRegistry(
 
   private CompletableFuture<HiddenObjects> recheckRange(
       String prefix, int limit, boolean keepsImported) {
-    return rows.readRange(Schema.GLOBAL_PARTITION, Table.HIDDEN_OBJECT.newKey().add(prefix), limit)
+    return rows.readRange(
+            ReconcilerKeys.GLOBAL_PARTITION, Table.HIDDEN_OBJECT.newKey().add(prefix), limit)
         .thenCompose(
             page -> {
               Map<StoredRow, HiddenObject> recorded =

@@ -136,7 +136,7 @@ final class ImportScan {
 
   /**
    * A requested import would truncate the log before a large snapshot has arrived, so that its
-   * replica never catches up. A hold does not wait, because it blocks copies.
+   * replica never catches up. A prefix lock does not wait, because it blocks copies.
    */
   private CompletableFuture<Void> awaitSnapshotTransfers() {
     boolean requested = Table.IMPORT.contains(row.address().key());
@@ -189,7 +189,7 @@ final class ImportScan {
     }
     return context
         .retained()
-        .findPrefixes(Schema.getDirectoryPrefixes(prefix))
+        .findPrefixes(ReconcilerKeys.getDirectoryPrefixes(prefix))
         .thenCompose(
             above -> {
               long second =
@@ -352,17 +352,18 @@ final class ImportScan {
                         name ->
                             transaction.requireMerged(
                                 new SlotKey(task.getDirectoryId(), name), false));
-                // The rename of an ancestor without a backing prefix would record no hold for them.
+                // The rename of an ancestor without a backing prefix would record no prefix lock
+                // for them.
                 adopted.forEach(
                     entry ->
-                        context.recorder().holdBackingPrefix(transaction, entry.getDirectory()));
+                        context.recorder().lockBackingPrefix(transaction, entry.getDirectory()));
                 if (!adopted.isEmpty()) {
                   // The directory may have been empty, in which case its marker is now obsolete.
                   context
                       .recorder()
                       .addSlotTask(
                           transaction,
-                          new SlotKey(task.getDirectoryId(), Schema.MARKER_NAME),
+                          new SlotKey(task.getDirectoryId(), ReconcilerKeys.MARKER_NAME),
                           Duration.ZERO);
                 }
               }
@@ -395,10 +396,10 @@ final class ImportScan {
   }
 
   private void adoptMarker(Transaction transaction, ObjectSummary marker) {
-    context.schema().locateOwned(marker.key()).requireAbsent(transaction);
-    MarkerKeeper.adoptMarker(
+    context.rowKeys().locateOwnershipRow(marker.key()).requireAbsent(transaction);
+    DirectoryMarkerReconciler.adoptMarker(
         transaction,
-        context.schema(),
+        context.rowKeys(),
         task.getDirectoryId(),
         marker.key(),
         MarkerFinder.describeMarker(marker));

@@ -26,11 +26,13 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * Runs imports and holds. Both import one directory and then pass to its subdirectories. A hold is
- * the import of a renamed or deleted directory, and also keeps copies out of its backing prefix.
+ * Runs imports and prefix locks. Both import one directory and then pass to its subdirectories. A
+ * prefix lock is the import of a renamed or deleted directory, and also keeps copies out of its
+ * backing prefix.
  *
  * <p>Invariant: a merged directory that is deleted, or is not at its backing prefix, is covered by
- * a hold. A scan starts a lag bound after its request, so it sees every earlier direct write.
+ * a prefix lock. A scan starts a lag bound after its request, so it sees every earlier direct
+ * write.
  */
 record Importer(ReconcilerContext context, DirectChanges directChanges) {
   /** Starts an import of the directory at {@code path}, or joins the one that is under way. */
@@ -47,7 +49,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                       .setShallow(shallow)
                       .build();
               RowAddress address =
-                  Schema.locateImport(
+                  ReconcilerKeys.locateImport(
                       Table.IMPORT, task.getPrefix(), shallow ? 0 : task.getDirectoryId());
               return context
                   .rows()
@@ -65,15 +67,15 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
   }
 
   /**
-   * Returns the handler of requested imports. Each is assigned to the driver of its directory's
+   * Returns the handler of requested imports. Each is assigned to the leader of its directory's
    * first shard. They have their own limiter, because thousands wait in it during a large import.
    */
-  WorkScanner.Handler createHandler(IntPredicate isDriver) {
+  WorkScanner.Handler createHandler(IntPredicate leadsPartition) {
     var limiter = new ConcurrencyLimiter(context.scheduler(), context.config().maxImportScans());
     return WorkScanner.Handler.withAssignment(
         row -> {
           long directoryId = row.parse(ImportTask.parser()).getDirectoryId();
-          return isDriver.test(context.index().getLayout(directoryId).getShardPartition(0));
+          return leadsPartition.test(context.index().getLayout(directoryId).getShardPartition(0));
         },
         rows -> runImports(rows, limiter));
   }
@@ -118,16 +120,16 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
         .readDirectory(task.getDirectoryId(), List.of())
         .thenCompose(
             view ->
-                Table.HOLD.contains(row.address().key())
-                    ? runHold(row, task, view)
+                Table.PREFIX_LOCK.contains(row.address().key())
+                    ? importLockedPrefix(row, task, view)
                     : runRequestedImport(row, task, view));
   }
 
-  private CompletableFuture<Void> runHold(
+  private CompletableFuture<Void> importLockedPrefix(
       StoredRow row, ImportTask task, Optional<DirectoryView> view) {
-    boolean inPlace = view.isPresent() && view.get().prefix().equals(task.getPrefix());
+    boolean atBackingPrefix = view.isPresent() && view.get().prefix().equals(task.getPrefix());
     long cutoff =
-        task.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF || inPlace
+        task.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF || atBackingPrefix
             ? task.getCutoffEpochSecond()
             : task.getRequestEpochSecond();
     Index index = context.index();
@@ -154,13 +156,15 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                             retainTombstones(task)
                                 .thenCompose(
                                     retained ->
-                                        retained ? endHold(current, task) : completedFuture(null)))
+                                        retained
+                                            ? unlockPrefix(current, task)
+                                            : completedFuture(null)))
                     .orElse(completedFuture(null)));
   }
 
   /**
    * Lets the tombstones of a directory that was deleted as empty outlive it, because its prefix
-   * shows again if the store has other objects there. Returns false while a subdirectory is held,
+   * shows again if the store has other objects there. Returns false while a subdirectory is locked,
    * whose import they would hide.
    */
   private CompletableFuture<Boolean> retainTombstones(ImportTask task) {
@@ -169,10 +173,10 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
     }
     return context
         .rows()
-        .hasHoldBelow(task.getPrefix())
+        .hasPrefixLockBelow(task.getPrefix())
         .thenCompose(
-            held ->
-                held
+            locked ->
+                locked
                     ? completedFuture(false)
                     : context.scanSlots(
                         task.getDirectoryId(),
@@ -198,14 +202,14 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
         context.retained().retainPrefixes(prefixSeconds, Set.of()));
   }
 
-  private CompletableFuture<Void> endHold(StoredRow row, ImportTask task) {
+  private CompletableFuture<Void> unlockPrefix(StoredRow row, ImportTask task) {
     return context
         .scanSlots(
             task.getDirectoryId(),
             /* tombstones= */ false,
             page ->
                 passToSubdirectories(
-                    Table.HOLD,
+                    Table.PREFIX_LOCK,
                     row,
                     page,
                     named -> named.getSlot().getEntry().getDirectory().getBackingPrefix()))
@@ -213,12 +217,15 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
             complete ->
                 !complete
                     ? completedFuture(null)
-                    // This read applies the holds of subdirectories that were renamed before the
+                    // This read applies the prefix locks of subdirectories that were renamed before
+                    // the
                     // scan.
                     : context
                         .rows()
                         .readRange(
-                            Schema.GLOBAL_PARTITION, Table.HOLD.newKey().add(task.getPrefix()), 1)
+                            ReconcilerKeys.GLOBAL_PARTITION,
+                            Table.PREFIX_LOCK.newKey().add(task.getPrefix()),
+                            1)
                         .thenCompose(unused -> deleteTask(row)));
   }
 
@@ -231,10 +238,10 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
     String prefix = view.getHiddenPrefix();
     return context
         .rows()
-        .isHeld(prefix)
+        .isPrefixLocked(prefix)
         .thenCompose(
-            held ->
-                held
+            locked ->
+                locked
                     ? completedFuture(Optional.<StoredRow>empty())
                     : new ImportScan(
                             context,
@@ -272,7 +279,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
         .thenCompose(complete -> complete ? deleteTask(row) : completedFuture(null));
   }
 
-  /** A hold does not pass to a subdirectory that is backed elsewhere, which has its own. */
+  /** A prefix lock does not pass to a subdirectory that is backed elsewhere, which has its own. */
   private CompletableFuture<Boolean> passToSubdirectories(
       Table table, StoredRow row, List<NamedSlot> page, Function<NamedSlot, String> prefixGetter) {
     ImportTask parent = row.parse(ImportTask.parser());
@@ -287,7 +294,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                 .setPrefix(prefixGetter.apply(named))
                 .setRequestEpochSecond(parent.getRequestEpochSecond())
                 .setCutoffEpochSecond(
-                    table == Table.HOLD
+                    table == Table.PREFIX_LOCK
                         ? IndexedDirectory.inheritCutoff(
                             parent.getCutoffEpochSecond(),
                             named.getSlot().getEntry().getDirectory())
@@ -296,7 +303,8 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
         changes.add(
             row,
             transaction ->
-                Schema.locateImport(table, child.getPrefix(), childId).put(transaction, child));
+                ReconcilerKeys.locateImport(table, child.getPrefix(), childId)
+                    .put(transaction, child));
       }
     }
     return changes.commitAndCheck();

@@ -23,12 +23,12 @@ final class KeySightings {
 
   /** Returns whether every name in an object key or common prefix can be shown. */
   static boolean isPath(String key) {
-    return Schema.getDirectoryPrefixes(key).stream().allMatch(KeySightings::hasShownName)
+    return ReconcilerKeys.getDirectoryPrefixes(key).stream().allMatch(KeySightings::hasShownName)
         && hasShownName(key);
   }
 
   private static boolean hasShownName(String key) {
-    String prefix = Schema.getListingPrefix(key);
+    String prefix = ReconcilerKeys.getListingPrefix(key);
     return StoreView.isShownName(prefix, StoreView.getName(prefix, key));
   }
 

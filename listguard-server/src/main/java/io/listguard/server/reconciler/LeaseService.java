@@ -70,7 +70,7 @@ final class LeaseService {
                     .thenApply(this::createLeaseId)
                     .thenCompose(
                         id -> {
-                          Schema.locateById(Table.UPLOAD_LEASE, id).put(transaction, lease);
+                          ReconcilerKeys.locateById(Table.UPLOAD_LEASE, id).put(transaction, lease);
                           return commitLease(transaction, id);
                         });
               }
@@ -187,7 +187,7 @@ final class LeaseService {
   }
 
   private CompletableFuture<Optional<CachedLease>> readLease(long leaseId, long timestamp) {
-    RowAddress address = Schema.locateById(Table.UPLOAD_LEASE, leaseId);
+    RowAddress address = ReconcilerKeys.locateById(Table.UPLOAD_LEASE, leaseId);
     if (address.partition() >= index.getPartitionCount()) {
       return completedFuture(Optional.empty());
     }
@@ -206,6 +206,6 @@ final class LeaseService {
 
   static void revokeLease(Transaction transaction, StoredRow lease) {
     lease.delete(transaction);
-    transaction.recordInvalidation(Schema.getId(lease));
+    transaction.recordInvalidation(ReconcilerKeys.getId(lease));
   }
 }

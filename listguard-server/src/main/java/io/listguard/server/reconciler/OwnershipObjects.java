@@ -76,7 +76,7 @@ record OwnershipObjects(ReconcilerContext context) {
             .lagBound()
             .plus(config.getScanInterval())
             .plus(requestWindow)
-            .plus(config.getSettleTime());
+            .plus(config.getVisibilityDelay());
     return OwnershipTerms.newBuilder()
         .setLifetimeMillis(getCheckInterval().plus(grace).toMillis())
         .setMarginMillis(margin.toMillis())

@@ -66,7 +66,8 @@ final class PageCheck {
   static CompletableFuture<CheckResult> checkPage(ReconcilerContext context, CheckRequest request) {
     NamespacePath path = NamespacePath.parse(request.getPath());
     var result =
-        CheckResult.newBuilder().setRecheckDelayMillis(context.config().getSettleTime().toMillis());
+        CheckResult.newBuilder()
+            .setRecheckDelayMillis(context.config().getVisibilityDelay().toMillis());
     var storeKeys =
         new StoreKeyCheck(
             context.probe(), context.filter(), context.hiddenObjects().finder(), request, result);
@@ -138,7 +139,7 @@ final class PageCheck {
                   checkOwnership(files),
                   context.forEachGroup(
                       files,
-                      file -> Schema.getParentPrefix(getObjectKey(file)),
+                      file -> ReconcilerKeys.getParentPrefix(getObjectKey(file)),
                       this::checkObjects));
             },
             context.scheduler());
@@ -161,7 +162,7 @@ final class PageCheck {
   private CompletableFuture<Void> checkLinks(List<NamedSlot> directories) {
     Function<NamedSlot, RowAddress> locateLink =
         named ->
-            Schema.locateById(
+            ReconcilerKeys.locateById(
                 Table.PARENT_LINK, named.getSlot().getEntry().getDirectory().getDirectoryId());
     return context
         .rows()
@@ -191,7 +192,7 @@ final class PageCheck {
         .findOwnershipRows(
             files,
             PageCheck::getObjectKey,
-            file -> context.schema().getPartition(getObjectKey(file)))
+            file -> context.rowKeys().getPartition(getObjectKey(file)))
         .thenAccept(
             owned -> {
               for (NamedSlot file : files) {
@@ -199,7 +200,7 @@ final class PageCheck {
                   addFinding(
                       Finding.Kind.UNOWNED_OBJECT,
                       file,
-                      context.schema().locateOwned(getObjectKey(file))::putEmpty);
+                      context.rowKeys().locateOwnershipRow(getObjectKey(file))::putEmpty);
                 }
               }
             });
@@ -271,8 +272,8 @@ final class PageCheck {
     }
     return context
         .rows()
-        .isHeld(view.getHiddenPrefix())
-        .thenCompose(held -> held ? completedFuture(null) : reportUnowned(hidden, shadowed));
+        .isPrefixLocked(view.getHiddenPrefix())
+        .thenCompose(locked -> locked ? completedFuture(null) : reportUnowned(hidden, shadowed));
   }
 
   /** An owned object is no fault: it belongs to a renamed file, or is about to be deleted. */
@@ -282,7 +283,7 @@ final class PageCheck {
         .rows()
         .findUnreferenced(List.copyOf(hidden.keySet()))
         .thenAcceptBoth(
-            context.rows().findRows(shadowed.keySet(), context.schema()::locateOwned),
+            context.rows().findRows(shadowed.keySet(), context.rowKeys()::locateOwnershipRow),
             (unreferenced, owned) -> {
               hidden.keySet().retainAll(new HashSet<>(unreferenced));
               hidden
@@ -311,7 +312,7 @@ final class PageCheck {
     }
     if (repair != null && findingsToRepair.contains(finding)) {
       repairs.add(
-          context.schema().getPartition(view.prefix()),
+          context.rowKeys().getPartition(view.prefix()),
           repair.andThen(
               transaction -> transaction.requireVersion(view.getSlotKey(named.getName()), version)),
           () -> addRepaired(finding));

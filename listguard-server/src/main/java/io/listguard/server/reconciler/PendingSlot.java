@@ -5,7 +5,8 @@ import io.listguard.server.reconciler.proto.SlotTask;
 /** A due task, and the name of the slot that it is about. */
 record PendingSlot(StoredRow row, String name, SlotTask task) {
   static PendingSlot parse(StoredRow row) {
-    return new PendingSlot(row, Schema.getSlotKey(row).name(), row.parse(SlotTask.parser()));
+    return new PendingSlot(
+        row, ReconcilerKeys.getSlotKey(row).name(), row.parse(SlotTask.parser()));
   }
 
   /** Records {@code problem} and postpones the next attempt. */
@@ -14,7 +15,7 @@ record PendingSlot(StoredRow row, String name, SlotTask task) {
         row,
         context
             .recorder()
-            .createSlotTask(context.config().getSettleTime())
+            .createSlotTask(context.config().getVisibilityDelay())
             .setSuspectVersion(task.getSuspectVersion())
             .setProblem(problem)
             .build());

@@ -23,10 +23,11 @@ import java.util.stream.Stream;
  * Removes tombstones that hide nothing any more.
  *
  * <p>Invariant: a tombstone is removed only after this sequence. A lag bound has passed since the
- * removal; nothing at or under its key is owned, claimed or held, so the store's answer is current;
- * LIST shows nothing there, or shows a direct write that the removal did not cover, and in a merged
- * directory HEAD agrees; still nothing is owned, claimed or held; a directory's tombstone is
- * retained; and at the commit the tombstone has the same version and its directory the same path.
+ * removal; nothing at or under its key is owned, claimed or locked, so the store's answer is
+ * current; LIST shows nothing there, or shows a direct write that the removal did not cover, and in
+ * a merged directory HEAD agrees; still nothing is owned, claimed or locked; a directory's
+ * tombstone is retained; and at the commit the tombstone has the same version and its directory the
+ * same path.
  */
 record Pruner(ReconcilerContext context) {
   private record Tombstone(String key, Removal removal, PendingSlot task) {
@@ -53,11 +54,11 @@ record Pruner(ReconcilerContext context) {
     if (tombstones.isEmpty()) {
       return completedFuture(null);
     }
-    // The objects under a held prefix may belong to another directory.
+    // The objects under a locked prefix may belong to another directory.
     return context
         .rows()
-        .isHeld(prefix)
-        .thenCompose(held -> findUnreferenced(held ? List.of() : tombstones))
+        .isPrefixLocked(prefix)
+        .thenCompose(locked -> findUnreferenced(locked ? List.of() : tombstones))
         .thenCompose(unreferenced -> findUnlisted(prefix, unreferenced, changes))
         .thenCompose(
             unlisted -> view.merged() ? findUnreadable(unlisted) : completedFuture(unlisted))

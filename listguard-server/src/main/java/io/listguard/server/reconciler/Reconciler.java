@@ -58,7 +58,7 @@ public final class Reconciler implements AutoCloseable {
   private final IntPredicate isLeader;
   private final LeaseService leases;
   private final BucketOwnership ownership;
-  private final WorkSurveyor surveyor;
+  private final BacklogSampler sampler;
   private final Importer importer;
   private final ExclusivePrefixes exclusivePrefixes;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -87,7 +87,7 @@ public final class Reconciler implements AutoCloseable {
             namespace,
             recorder.index(),
             listener.probe.store(),
-            recorder.schema(),
+            recorder.rowKeys(),
             recorder,
             listener.rows,
             listener.probe,
@@ -102,7 +102,7 @@ public final class Reconciler implements AutoCloseable {
             new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT));
     this.isLeader = isLeader;
     leases = listener.leases;
-    surveyor = new WorkSurveyor(context);
+    sampler = new BacklogSampler(context);
     ownership = new BucketOwnership(context);
     importer = new Importer(context, new DirectChanges(context));
     exclusivePrefixes = new ExclusivePrefixes(context, importer);
@@ -129,29 +129,31 @@ public final class Reconciler implements AutoCloseable {
             context,
             relocator,
             new Pruner(context),
-            new MarkerKeeper(context, sender),
+            new DirectoryMarkerReconciler(context, sender),
             importer.directChanges());
     WorkScanner.Handler deleteReleased =
         rows -> {
-          Predicate<StoredRow> isStaged = row -> StagingKeys.isStagingKey(Schema.getObjectKey(row));
+          Predicate<StoredRow> isStaged =
+              row -> StagingKeys.isStagingKey(ReconcilerKeys.getObjectKey(row));
           return CompletableFuture.allOf(
               staging.deleteReleased(rows.stream().filter(isStaged).toList()),
               claims.claimReleased(rows.stream().filter(isStaged.negate()).toList()));
         };
     Map<WorkQueue, WorkScanner.Handler> fileHandlers =
         Map.of(
-            WorkQueue.NAMES, slots::runTasks,
+            WorkQueue.SLOT_TASKS, slots::runTasks,
             WorkQueue.CLAIMS, claims::resolveClaims,
             WorkQueue.RELEASED_OBJECTS, deleteReleased,
             WorkQueue.UPLOAD_LEASES, staging::revokeLeases);
     var directoryScanner =
         new WorkScanner(
             context,
-            context.schema().getPartitions(),
-            this::isDriver,
+            context.rowKeys().getPartitions(),
+            this::leadsPartition,
             requireOwnership(
                 Map.of(
-                    WorkQueue.HOLDS, rows -> importer.runImports(rows, context.scanLimiter()),
+                    WorkQueue.PREFIX_LOCKS,
+                        rows -> importer.runImports(rows, context.scanLimiter()),
                     WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
                     WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted)));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
@@ -164,7 +166,7 @@ public final class Reconciler implements AutoCloseable {
     runPeriodically(
         config.leaseDuration().dividedBy(2),
         () ->
-            isDriver(sweepingPartition) && ownership.isRecentlyVerified()
+            leadsPartition(sweepingPartition) && ownership.isRecentlyVerified()
                 ? staging.sweepAbandoned()
                 : completedFuture(null));
   }
@@ -179,7 +181,7 @@ public final class Reconciler implements AutoCloseable {
     runPeriodically(
         Comparators.max(shortInterval, config.lagBound().dividedBy(2)),
         () -> {
-          if (isDriver(Schema.GLOBAL_PARTITION)) {
+          if (leadsPartition(ReconcilerKeys.GLOBAL_PARTITION)) {
             return context.hiddenObjects().recheckRows();
           }
           context.monitor().setHiddenObjects(List.of());
@@ -189,16 +191,16 @@ public final class Reconciler implements AutoCloseable {
         new RetainedTombstoneSweeper(
             context.retained(), context.probe(), context.filter(), config.tombstoneRetention());
     Duration interval = config.getSweepInterval();
-    for (int partition : context.schema().getPartitions()) {
+    for (int partition : context.rowKeys().getPartitions()) {
       context
           .scheduler()
           .schedule(
-              interval.multipliedBy(partition + 1).dividedBy(context.schema().partitionCount()),
+              interval.multipliedBy(partition + 1).dividedBy(context.rowKeys().partitionCount()),
               () ->
                   runPeriodically(
                       interval,
                       () ->
-                          isDriver(partition)
+                          leadsPartition(partition)
                               ? sweeper.sweepPartition(partition)
                               : completedFuture(null)));
     }
@@ -218,28 +220,33 @@ public final class Reconciler implements AutoCloseable {
                         : completedFuture(null)));
   }
 
-  /** Every node that drives a partition scans the one lane of imports, and runs its share. */
+  /**
+   * Every node that leads a partition scans the one queue partition of imports, and runs its share.
+   */
   private WorkScanner createImportScanner() {
     return new WorkScanner(
         context,
-        List.of(Schema.GLOBAL_PARTITION),
-        unused -> context.schema().getPartitions().stream().anyMatch(this::isDriver),
-        requireOwnership(Map.of(WorkQueue.IMPORTS, importer.createHandler(this::isDriver))));
+        List.of(ReconcilerKeys.GLOBAL_PARTITION),
+        unused -> context.rowKeys().getPartitions().stream().anyMatch(this::leadsPartition),
+        requireOwnership(Map.of(WorkQueue.IMPORTS, importer.createHandler(this::leadsPartition))));
   }
 
-  /** Spreads the lanes over the scan interval, so that their work does not start in one burst. */
+  /**
+   * Spreads the queue partitions over the scan interval, so that their work does not start in one
+   * burst.
+   */
   private void startStaggeredScans(Map<WorkQueue, WorkScanner.Handler> handlers) {
     Duration interval = context.config().getScanInterval();
-    List<Integer> partitions = context.schema().getPartitions();
+    List<Integer> partitions = context.rowKeys().getPartitions();
     int phaseCount = (int) Math.max(1, interval.dividedBy(MIN_SCAN_STAGGER));
-    for (List<Integer> drivers :
+    for (List<Integer> ownerPartitions :
         Lists.partition(
             partitions, IntMath.divide(partitions.size(), phaseCount, RoundingMode.CEILING))) {
-      var scanner = new WorkScanner(context, drivers, this::isDriver, handlers);
+      var scanner = new WorkScanner(context, ownerPartitions, this::leadsPartition, handlers);
       context
           .scheduler()
           .schedule(
-              interval.multipliedBy(drivers.get(0)).dividedBy(partitions.size()),
+              interval.multipliedBy(ownerPartitions.get(0)).dividedBy(partitions.size()),
               () -> runPeriodically(interval, scanner::startScans));
     }
   }
@@ -252,7 +259,7 @@ public final class Reconciler implements AutoCloseable {
         () -> task.get().exceptionally(context.monitor()::reportFailure));
   }
 
-  private boolean isDriver(int partition) {
+  private boolean leadsPartition(int partition) {
     return ownership.isConfirmed() && !closed.isDone() && isLeader.test(partition);
   }
 
@@ -263,7 +270,7 @@ public final class Reconciler implements AutoCloseable {
 
   /** The result covers the whole cluster, and may take seconds. */
   public CompletableFuture<WorkSurvey> getSurvey() {
-    return surveyor.getSurvey();
+    return sampler.getSurvey();
   }
 
   public BackupSupport getBackupSupport() {

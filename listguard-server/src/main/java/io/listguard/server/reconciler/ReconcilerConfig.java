@@ -166,7 +166,7 @@ public record ReconcilerConfig(
   }
 
   /** Returns the time from a deadline until the store shows every effect of the claim. */
-  Duration getSettleTime() {
+  Duration getVisibilityDelay() {
     return longestRequest.plus(lagBound).plus(clockMargin);
   }
 
@@ -176,10 +176,10 @@ public record ReconcilerConfig(
   }
 
   /** Returns the usual time from the release of a natural key to the end of its delete claim. */
-  Duration getDeleteTime() {
+  Duration getDeleteDuration() {
     return getNaturalDeleteDelay()
         .plus(getRequestWindow())
-        .plus(getSettleTime())
+        .plus(getVisibilityDelay())
         .plus(getScanInterval().multipliedBy(2));
   }
 

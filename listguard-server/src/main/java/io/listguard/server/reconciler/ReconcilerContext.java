@@ -47,7 +47,7 @@ record ReconcilerContext(
     NamespaceService namespace,
     Index index,
     ObjectStore store,
-    Schema schema,
+    ReconcilerKeys rowKeys,
     WorkRecorder recorder,
     RowFinder rows,
     StoreProbe probe,
@@ -120,7 +120,7 @@ record ReconcilerContext(
   CompletableFuture<Optional<DirectoryView>> readSlots(
       IndexedDirectory directory, Collection<String> names, long timestamp) {
     List<String> slotNames =
-        names.stream().filter(name -> !name.equals(Schema.MARKER_NAME)).toList();
+        names.stream().filter(name -> !name.equals(ReconcilerKeys.MARKER_NAME)).toList();
     return index
         .getDirectories()
         .getSlots(directory.getId(), slotNames, timestamp, timestamp)

@@ -37,11 +37,11 @@ public final class ReconcilerListener implements NamespaceListener {
       ObjectStore store,
       ReconcilerConfig config,
       MeterRegistry metrics) {
-    var schema = new Schema(index.getPartitionCount());
+    var rowKeys = new ReconcilerKeys(index.getPartitionCount());
     var sightings = new KeySightings();
-    recorder = new WorkRecorder(scheduler, index, schema, config);
+    recorder = new WorkRecorder(scheduler, index, rowKeys, config);
     leases = new LeaseService(scheduler, index, config);
-    rows = new RowFinder(scheduler, index, schema);
+    rows = new RowFinder(scheduler, index, rowKeys);
     probe =
         new StoreProbe(
             scheduler,

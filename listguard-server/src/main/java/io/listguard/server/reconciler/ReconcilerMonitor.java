@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The metrics and alarms of the lanes that this node drives. */
+/** The metrics and alarms of the queue partitions that this node scans. */
 final class ReconcilerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ReconcilerMonitor.class);
   private static final Duration LAG_ALARM_DURATION = Duration.ofHours(1);
@@ -71,7 +71,7 @@ final class ReconcilerMonitor {
   }
 
   private final Scheduler scheduler;
-  private final Map<WorkScanner.Lane, LaneSummary> summaries = new LinkedHashMap<>();
+  private final Map<WorkScanner.QueuePartition, ScanSummary> summaries = new LinkedHashMap<>();
   private final Map<Event, Counter> eventCounters = new EnumMap<>(Event.class);
   private final Counter lagViolations;
   private final Alarm lagAlarm = new Alarm(LAG_ALARM_DURATION);
@@ -90,7 +90,7 @@ final class ReconcilerMonitor {
     for (WorkQueue queue : WorkQueue.values()) {
       metrics.gauge(
           "listguard.reconciler.backlog",
-          Tags.of("queue", ValueType.formatConstant(queue)),
+          Tags.of("queue", queue.getMetricTag()),
           this,
           monitor -> (double) monitor.countItems(queue));
     }
@@ -143,12 +143,14 @@ final class ReconcilerMonitor {
     return null;
   }
 
-  synchronized void recordScan(WorkScanner.Lane lane, LaneSummary summary) {
-    summaries.put(lane, summary);
+  synchronized void recordScan(WorkScanner.QueuePartition queuePartition, ScanSummary summary) {
+    summaries.put(queuePartition, summary);
   }
 
   private synchronized long countItems(WorkQueue queue) {
-    return Maps.filterKeys(summaries, lane -> lane.queue() == queue).values().stream()
+    return Maps.filterKeys(summaries, queuePartition -> queuePartition.queue() == queue)
+        .values()
+        .stream()
         .mapToLong(summary -> summary.itemCount)
         .sum();
   }
@@ -156,8 +158,8 @@ final class ReconcilerMonitor {
   private synchronized ReconcilerStatus getStatus() {
     var backlog = new BacklogBuilder();
     summaries.forEach(
-        (lane, summary) -> {
-          backlog.addPending(lane.queue(), summary.itemCount - summary.problemCount);
+        (queuePartition, summary) -> {
+          backlog.addPending(queuePartition.queue(), summary.itemCount - summary.problemCount);
           backlog.addProblems(summary.problemCount, summary.sampleProblem);
         });
     long overdueNanos =

@@ -27,9 +27,9 @@ import java.util.stream.Collectors;
 /**
  * Starts the copy of each file to its natural key.
  *
- * <p>Invariant: a copy overwrites nothing and lands under no held prefix. Its key is found unowned
- * and then absent from the store, and the claim commits only if the key is still unowned and the
- * file's slot and path are unchanged. No other file can have claimed the key in between.
+ * <p>Invariant: a copy overwrites nothing and lands under no locked prefix. Its key is found
+ * unowned and then absent from the store, and the claim commits only if the key is still unowned
+ * and the file's slot and path are unchanged. No other file can have claimed the key in between.
  */
 record Relocator(ReconcilerContext context, ClaimSender sender) {
   private static final String SUCCESS_NAME = "_SUCCESS";
@@ -40,7 +40,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
   /** The check is repeated at every scan, and usually ends at its first file. */
   private static final int OUTPUT_CHECK_PAGE_SIZE = 256;
 
-  static boolean isDisplaced(Entry entry, String naturalKey) {
+  static boolean needsCopy(Entry entry, String naturalKey) {
     return entry.hasFile() && !entry.getFile().getObjectKey().equals(naturalKey);
   }
 
@@ -63,18 +63,19 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
     view.slots()
         .forEach(
             (name, slot) -> {
-              if (isDisplaced(slot.getEntry(), view.prefix() + name)
+              if (needsCopy(slot.getEntry(), view.prefix() + name)
                   && !WorkRecorder.isTemporaryName(name)) {
                 var row =
                     new StoredRow(
-                        Schema.locateSlotTask(locator, view.getSlotKey(name)), ByteString.EMPTY);
+                        ReconcilerKeys.locateSlotTask(locator, view.getSlotKey(name)),
+                        ByteString.EMPTY);
                 files.add(new PendingSlot(row, name, SlotTask.getDefaultInstance()));
               }
             });
     BiConsumer<Transaction, PendingSlot> deleteTask =
         (transaction, file) -> {
           SlotKey key = view.getSlotKey(file.name());
-          Schema.locateSlotTask(transaction, key).delete(transaction);
+          ReconcilerKeys.locateSlotTask(transaction, key).delete(transaction);
           WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, view.getSlot(file.name()));
         };
     var discardedChanges = new ChangeBatch(context.index());
@@ -124,17 +125,17 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       }
       return context
           .rows()
-          .isHeld(view.prefix())
-          .thenCompose(held -> held ? completedFuture(List.of()) : claimFreeKeys());
+          .isPrefixLocked(view.prefix())
+          .thenCompose(locked -> locked ? completedFuture(List.of()) : claimFreeKeys());
     }
 
     private CompletableFuture<List<ClaimAttempt>> claimFreeKeys() {
       List.copyOf(candidates.keySet()).stream()
           .filter(key -> !StoreProbe.isWithinKeyLimit(key))
-          .forEach(key -> reject(key, Problems.describeLongKey(key)));
+          .forEach(key -> rejectCopy(key, Problems.describeLongKey(key)));
       return deferEarlySuccessFile()
           .thenCompose(unused -> context.rows().findOwned(candidates.keySet()))
-          .thenAccept(owned -> owned.keySet().forEach(this::defer))
+          .thenAccept(owned -> owned.keySet().forEach(this::deferCopy))
           .thenCompose(unused -> claimAbsentKeys());
     }
 
@@ -148,7 +149,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
                 observation
                     .objects()
                     .keySet()
-                    .forEach(key -> reject(key, Problems.describeForeignObject(key)));
+                    .forEach(key -> rejectCopy(key, Problems.describeForeignObject(key)));
                 candidates.forEach(this::addAttempt);
                 return sender.startAttempts(
                     Lists.transform(attempts, List::of), observedNanos, view::requireUnmoved);
@@ -161,20 +162,20 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
         return completedFuture(null);
       }
       long createdMillis = view.getSlot(SUCCESS_NAME).getEntry().getModificationTimeMillis();
-      return isOutputInPlace(
+      return areFilesAtNaturalKeys(
               view.directory().getId(),
               view.prefix(),
               createdMillis + MODIFICATION_TIME_MARGIN_MILLIS)
           .thenAccept(
-              inPlace -> {
-                if (!inPlace) {
-                  defer(key);
+              atNaturalKeys -> {
+                if (!atNaturalKeys) {
+                  deferCopy(key);
                 }
               });
     }
 
     /** A file that waits for long while it occupies another natural key may be part of a cycle. */
-    private void defer(String key) {
+    private void deferCopy(String key) {
       PendingSlot file = requireNonNull(candidates.remove(key));
       if (!occupiesNaturalKey(file)) {
         return;
@@ -183,12 +184,13 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       if (blockedTimestamp == 0) {
         changes.replaceRow(
             file.row(), file.task().toBuilder().setBlockedTimestamp(view.timestamp()).build());
-      } else if (view.timestamp() - blockedTimestamp > context.config().getDeleteTime().toNanos()) {
+      } else if (view.timestamp() - blockedTimestamp
+          > context.config().getDeleteDuration().toNanos()) {
         moveToStagingKey(file);
       }
     }
 
-    private void reject(String key, String problem) {
+    private void rejectCopy(String key, String problem) {
       PendingSlot file = requireNonNull(candidates.remove(key));
       if (occupiesNaturalKey(file)) {
         moveToStagingKey(file);
@@ -226,7 +228,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
   }
 
   /** Returns whether the subtree's files up to {@code latestMillis} are at their natural keys. */
-  private CompletableFuture<Boolean> isOutputInPlace(
+  private CompletableFuture<Boolean> areFilesAtNaturalKeys(
       long directoryId, String prefix, long latestMillis) {
     return context.scanSlots(
         directoryId,
@@ -243,11 +245,11 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
             }
             if (entry.hasDirectory()) {
               subdirectories.add(named);
-            } else if (isDisplaced(entry, prefix + named.getName())) {
+            } else if (needsCopy(entry, prefix + named.getName())) {
               return completedFuture(false);
             }
           }
-          var inPlace = new AtomicBoolean(true);
+          var atNaturalKeys = new AtomicBoolean(true);
           return Futures.repeatWhile(
                   () -> {
                     NamedSlot child = subdirectories.poll();
@@ -255,11 +257,12 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
                       return completedFuture(false);
                     }
                     long childId = child.getSlot().getEntry().getDirectory().getDirectoryId();
-                    return isOutputInPlace(childId, prefix + child.getName() + "/", latestMillis)
-                        .thenAccept(inPlace::set)
-                        .thenApply(unused -> inPlace.get());
+                    return areFilesAtNaturalKeys(
+                            childId, prefix + child.getName() + "/", latestMillis)
+                        .thenAccept(atNaturalKeys::set)
+                        .thenApply(unused -> atNaturalKeys.get());
                   })
-              .thenApply(unused -> inPlace.get());
+              .thenApply(unused -> atNaturalKeys.get());
         });
   }
 }

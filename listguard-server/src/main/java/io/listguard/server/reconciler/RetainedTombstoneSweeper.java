@@ -37,12 +37,12 @@ record RetainedTombstoneSweeper(
       if (now - RetainedTombstones.parse(row).getCreatedTimestamp() < retention.toNanos()) {
         continue;
       }
-      String key = Schema.getRetainedKey(row);
-      if (Schema.isRetainedPrefix(row)) {
+      String key = ReconcilerKeys.getRetainedKey(row);
+      if (ReconcilerKeys.isRetainedPrefix(row)) {
         prefixes.add(row);
       } else {
         objectsByPrefix
-            .computeIfAbsent(Schema.getParentPrefix(key), unused -> new LinkedHashMap<>())
+            .computeIfAbsent(ReconcilerKeys.getParentPrefix(key), unused -> new LinkedHashMap<>())
             .put(key, row);
       }
     }
@@ -56,7 +56,7 @@ record RetainedTombstoneSweeper(
             Futures.runAll(
                 prefixes,
                 row ->
-                    isPrefixNeeded(Schema.getRetainedKey(row))
+                    isPrefixNeeded(ReconcilerKeys.getRetainedKey(row))
                         .thenAccept(
                             found -> {
                               if (!found) {
@@ -76,7 +76,8 @@ record RetainedTombstoneSweeper(
                     ? filter.hasHiddenObject(prefix)
                     : probe
                         .observeKeys(
-                            Schema.getParentPrefix(prefix.substring(0, prefix.length() - 1)),
+                            ReconcilerKeys.getParentPrefix(
+                                prefix.substring(0, prefix.length() - 1)),
                             List.of(prefix))
                         .thenApply(observation -> observation.contains(prefix)));
   }

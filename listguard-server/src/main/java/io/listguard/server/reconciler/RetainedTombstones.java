@@ -28,19 +28,19 @@ record RetainedTombstones(Index index, RowFinder rows) {
   /** Adds the tombstone of an object whose delete claim ends in {@code transaction}. */
   void retainClaimed(
       Transaction transaction, String objectKey, long epochSecond, boolean verified) {
-    rows.schema()
+    rows.rowKeys()
         .locateRetainedObject(objectKey)
         .put(transaction, createTombstone(epochSecond).setVerified(verified).build());
   }
 
   /** Hides the versions of each object up to its date. Fails with a {@link ConflictException}. */
   CompletableFuture<Void> retainObjects(Map<String, Long> secondsByKey) {
-    return retainAll(secondsByKey, rows.schema()::locateRetainedObject, /* onlyAtPath= */ false);
+    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedObject, /* onlyAtPath= */ false);
   }
 
   /** As {@link #retainObjects}, but not in a directory that has been renamed away from the key. */
   CompletableFuture<Void> retainAtPath(Map<String, Long> secondsByKey) {
-    return retainAll(secondsByKey, rows.schema()::locateRetainedAtPath, /* onlyAtPath= */ true);
+    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedAtPath, /* onlyAtPath= */ true);
   }
 
   /**
@@ -53,14 +53,15 @@ record RetainedTombstones(Index index, RowFinder rows) {
   CompletableFuture<Void> retainPrefixes(
       Map<String, Long> secondsByPrefix, Set<String> filePrefixes) {
     return rows.findSparseRows(
-            Sets.union(secondsByPrefix.keySet(), filePrefixes), rows.schema()::locateRetainedAtPath)
+            Sets.union(secondsByPrefix.keySet(), filePrefixes),
+            rows.rowKeys()::locateRetainedAtPath)
         .thenCompose(
             atPath -> {
               Map<String, Long> seconds = new LinkedHashMap<>(secondsByPrefix);
               atPath.forEach(
                   (prefix, row) -> seconds.merge(prefix, parse(row).getEpochSecond(), Math::max));
               return retainAll(
-                  seconds, rows.schema()::locateRetainedPrefix, /* onlyAtPath= */ false);
+                  seconds, rows.rowKeys()::locateRetainedPrefix, /* onlyAtPath= */ false);
             });
   }
 
@@ -108,18 +109,18 @@ record RetainedTombstones(Index index, RowFinder rows) {
   }
 
   CompletableFuture<Multimap<String, RetainedTombstone>> findObjects(Collection<String> keys) {
-    return findAll(keys, rows.schema()::locateRetainedObject);
+    return findAll(keys, rows.rowKeys()::locateRetainedObject);
   }
 
   CompletableFuture<Multimap<String, RetainedTombstone>> findPrefixes(Collection<String> prefixes) {
-    return findAll(prefixes, rows.schema()::locateRetainedPrefix);
+    return findAll(prefixes, rows.rowKeys()::locateRetainedPrefix);
   }
 
   private CompletableFuture<Multimap<String, RetainedTombstone>> findAll(
       Collection<String> keys, Function<String, RowAddress> locator) {
     List<RowAddress> addresses =
         keys.stream()
-            .flatMap(key -> Stream.of(locator.apply(key), rows.schema().locateRetainedAtPath(key)))
+            .flatMap(key -> Stream.of(locator.apply(key), rows.rowKeys().locateRetainedAtPath(key)))
             .toList();
     return rows.findSparseRows(addresses, address -> address)
         .thenApply(
@@ -127,7 +128,7 @@ record RetainedTombstones(Index index, RowFinder rows) {
                 found.values().stream()
                     .collect(
                         ImmutableListMultimap.toImmutableListMultimap(
-                            Schema::getRetainedKey, RetainedTombstones::parse)));
+                            ReconcilerKeys::getRetainedKey, RetainedTombstones::parse)));
   }
 
   static RetainedTombstone parse(StoredRow row) {

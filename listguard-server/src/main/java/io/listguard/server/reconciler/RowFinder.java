@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * Reads the reconciler's rows. Each call reads at a timestamp that it takes itself, so it sees the
  * whole of every transaction of which an earlier call saw a part.
  */
-record RowFinder(Scheduler scheduler, Index index, Schema schema) {
+record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys) {
   private static final int PAGE_SIZE = 4096;
 
   /** Fewer keys than this are read one by one, because their range may span many delete markers. */
@@ -96,7 +96,7 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
   }
 
   CompletableFuture<Map<String, StoredRow>> findOwned(Collection<String> keys) {
-    return findSparseRows(keys, schema::locateOwned);
+    return findSparseRows(keys, rowKeys::locateOwnershipRow);
   }
 
   /**
@@ -138,13 +138,13 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
       List<T> items, Function<T, String> objectKeyGetter, ToIntFunction<T> likelyPartition) {
     BiFunction<T, Integer, RowAddress> locate =
         (item, partition) ->
-            new RowAddress(partition, Schema.getOwnedKey(objectKeyGetter.apply(item)));
+            new RowAddress(partition, ReconcilerKeys.getOwnedKey(objectKeyGetter.apply(item)));
     return findRows(items, item -> locate.apply(item, likelyPartition.applyAsInt(item)))
         .thenCompose(
             found -> {
               List<T> remaining = items.stream().filter(item -> !found.containsKey(item)).toList();
               return Futures.mapAll(
-                      schema.getPartitions(),
+                      rowKeys.getPartitions(),
                       partition -> findRows(remaining, item -> locate.apply(item, partition)))
                   .thenApply(elsewhere -> mergeMaps(List.of(found, mergeMaps(elsewhere))));
             });
@@ -171,36 +171,39 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
   }
 
   /**
-   * Returns whether a hold covers {@code prefix}. A hold passes to subdirectories before it ends,
-   * so the ancestors are read from the top down.
+   * Returns whether a prefix lock covers {@code prefix}. A prefix lock passes to subdirectories
+   * before it ends, so the ancestors are read from the top down.
    */
-  CompletableFuture<Boolean> isHeld(String prefix) {
+  CompletableFuture<Boolean> isPrefixLocked(String prefix) {
     List<RowQuery> queries =
-        Schema.getDirectoryPrefixes(prefix).stream()
-            .map(ancestor -> createRangeQuery(Schema.newImportKey(Table.HOLD, ancestor), 1))
+        ReconcilerKeys.getDirectoryPrefixes(prefix).stream()
+            .map(
+                ancestor ->
+                    createRangeQuery(ReconcilerKeys.newImportKey(Table.PREFIX_LOCK, ancestor), 1))
             .toList();
     return queries.isEmpty()
         ? completedFuture(false)
-        : runQueries(Schema.GLOBAL_PARTITION, queries)
+        : runQueries(ReconcilerKeys.GLOBAL_PARTITION, queries)
             .thenApply(results -> !results.stream().allMatch(List::isEmpty));
   }
 
   /**
-   * Returns whether a hold covers a subdirectory of {@code prefix} and not {@code prefix} itself.
+   * Returns whether a prefix lock covers a subdirectory of {@code prefix} and not {@code prefix}
+   * itself.
    */
-  CompletableFuture<Boolean> hasHoldBelow(String prefix) {
+  CompletableFuture<Boolean> hasPrefixLockBelow(String prefix) {
     RowQuery query =
         createRangeQuery(
-            Schema.newImportKey(Table.HOLD, prefix).buildPrefixEnd(),
-            Table.HOLD.newKey().add(prefix).buildPrefixEnd(),
+            ReconcilerKeys.newImportKey(Table.PREFIX_LOCK, prefix).buildPrefixEnd(),
+            Table.PREFIX_LOCK.newKey().add(prefix).buildPrefixEnd(),
             1);
-    return runQueries(Schema.GLOBAL_PARTITION, List.of(query))
+    return runQueries(ReconcilerKeys.GLOBAL_PARTITION, List.of(query))
         .thenApply(results -> !results.get(0).isEmpty());
   }
 
   /**
-   * Returns those of the sibling {@code keys} that have no hold and no owned object, and so no
-   * claim, at or under them. A hold turns into owned objects, so it is read first.
+   * Returns those of the sibling {@code keys} that have no prefix lock and no owned object, and so
+   * no claim, at or under them. A prefix lock turns into owned objects, so it is read first.
    */
   CompletableFuture<List<String>> findUnreferenced(List<String> keys) {
     if (keys.isEmpty()) {
@@ -209,12 +212,12 @@ record RowFinder(Scheduler scheduler, Index index, Schema schema) {
     List<String> prefixes = keys.stream().map(key -> key + "/").sorted(Rows::compareText).toList();
     Set<String> referenced = ConcurrentHashMap.newKeySet();
     Consumer<Map<String, StoredRow>> collect = found -> referenced.addAll(found.keySet());
-    return findUnder(Table.HOLD, Schema.GLOBAL_PARTITION, prefixes)
+    return findUnder(Table.PREFIX_LOCK, ReconcilerKeys.GLOBAL_PARTITION, prefixes)
         .thenAccept(collect)
         .thenCompose(
             unused ->
                 Futures.runAll(
-                    schema.getPartitions(),
+                    rowKeys.getPartitions(),
                     partition ->
                         findUnder(Table.OWNED_OBJECT, partition, prefixes).thenAccept(collect)))
         .thenCompose(

@@ -16,11 +16,11 @@ record SlotTaskRunner(
     ReconcilerContext context,
     Relocator relocator,
     Pruner pruner,
-    MarkerKeeper markers,
+    DirectoryMarkerReconciler markers,
     DirectChanges directChanges) {
   CompletableFuture<Void> runTasks(List<StoredRow> rows) {
     return context.forEachGroup(
-        rows, row -> Schema.getSlotKey(row).directoryId(), this::runDirectoryTasks);
+        rows, row -> ReconcilerKeys.getSlotKey(row).directoryId(), this::runDirectoryTasks);
   }
 
   private CompletableFuture<Void> runDirectoryTasks(long directoryId, List<StoredRow> rows) {
@@ -36,7 +36,7 @@ record SlotTaskRunner(
               if (view.isPresent()) {
                 // Any task may mean that the directory has become empty, so the markers come first.
                 return markers
-                    .reconcileMarkers(view.get(), tasks.remove(Schema.MARKER_NAME))
+                    .reconcileMarkers(view.get(), tasks.remove(ReconcilerKeys.MARKER_NAME))
                     .thenCompose(unused -> routeTasks(view.get(), tasks.values()));
               }
               var changes = new ChangeBatch(context.index());
@@ -49,14 +49,14 @@ record SlotTaskRunner(
   private CompletableFuture<Void> routeTasks(DirectoryView view, Collection<PendingSlot> tasks) {
     var changes = new ChangeBatch(context.index(), view::requireUnmoved);
     List<PendingSlot> tombstones = new ArrayList<>();
-    List<PendingSlot> displacedFiles = new ArrayList<>();
+    List<PendingSlot> filesToCopy = new ArrayList<>();
     List<PendingSlot> suspects = new ArrayList<>();
     for (PendingSlot pending : tasks) {
       Slot slot = view.getSlot(pending.name());
       if (slot.hasTombstone()) {
         tombstones.add(pending);
-      } else if (Relocator.isDisplaced(slot.getEntry(), view.prefix() + pending.name())) {
-        displacedFiles.add(pending);
+      } else if (Relocator.needsCopy(slot.getEntry(), view.prefix() + pending.name())) {
+        filesToCopy.add(pending);
       } else if (slot.getEntry().hasFile()
           && (slot.getVersion() == pending.task().getSuspectVersion()
               // A file that was renamed back needs no copy, which would find a replaced source.
@@ -68,7 +68,7 @@ record SlotTaskRunner(
     }
     return CompletableFuture.allOf(
             pruner.pruneTombstones(view, tombstones, changes),
-            relocator.relocateFiles(view, displacedFiles, changes),
+            relocator.relocateFiles(view, filesToCopy, changes),
             directChanges.checkSuspects(view, suspects, changes))
         .thenCompose(unused -> changes.commit());
   }

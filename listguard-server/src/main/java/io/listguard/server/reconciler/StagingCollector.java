@@ -202,13 +202,13 @@ record StagingCollector(
       return completedFuture(null);
     }
     Map<ByteString, String> unowned =
-        new LinkedHashMap<>(Maps.uniqueIndex(keys, Schema::getOwnedKey));
+        new LinkedHashMap<>(Maps.uniqueIndex(keys, ReconcilerKeys::getOwnedKey));
     return context
         .rows()
         .scanRows(
-            context.schema().getPartitions(),
-            Schema.getOwnedKey(Collections.min(keys)),
-            RowFinder.getSuccessor(Schema.getOwnedKey(Collections.max(keys))),
+            context.rowKeys().getPartitions(),
+            ReconcilerKeys.getOwnedKey(Collections.min(keys)),
+            RowFinder.getSuccessor(ReconcilerKeys.getOwnedKey(Collections.max(keys))),
             page -> {
               page.forEach(row -> unowned.remove(row.address().key()));
               return completedFuture(true);

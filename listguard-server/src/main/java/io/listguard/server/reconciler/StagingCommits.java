@@ -59,7 +59,7 @@ final class StagingCommits {
   /** Makes {@code transaction} the only commit of {@code objectKey}, whose lease it must check. */
   CompletableFuture<Void> recordCommit(
       Transaction transaction, SlotKey slot, String objectKey, StoredRow leaseRow, Lease lease) {
-    long leaseId = Schema.getId(leaseRow);
+    long leaseId = ReconcilerKeys.getId(leaseRow);
     if (lease.getCommittedKeysList().contains(StagingKeySuffix.parseRandomPart(objectKey))) {
       throw createKeyError(objectKey, "has already been committed");
     }
@@ -111,7 +111,7 @@ final class StagingCommits {
   /** Writes the ownership row, on condition that none of {@code checkedPartitions} has one. */
   private CompletableFuture<Void> insertRow(
       Transaction transaction, String objectKey, int partition, List<Integer> checkedPartitions) {
-    var row = new RowAddress(partition, Schema.getOwnedKey(objectKey));
+    var row = new RowAddress(partition, ReconcilerKeys.getOwnedKey(objectKey));
     checkedPartitions.forEach(checked -> transaction.requireRow(checked, row.key(), null));
     row.putEmpty(transaction);
     int hash = objectKey.hashCode();
@@ -127,7 +127,8 @@ final class StagingCommits {
             timestamp ->
                 Futures.mapAll(
                     partitions,
-                    partition -> index.getRow(partition, Schema.getOwnedKey(objectKey), timestamp)))
+                    partition ->
+                        index.getRow(partition, ReconcilerKeys.getOwnedKey(objectKey), timestamp)))
         .thenAccept(
             rows -> {
               if (rows.stream().anyMatch(Optional::isPresent)) {

@@ -59,7 +59,7 @@ final class StoreFilter {
       }
       List<RetainedTombstone> found = new ArrayList<>();
       long prunedTimestamp = cutoffSecond == LATEST_CUTOFF ? Long.MAX_VALUE : 0;
-      for (String prefix : Schema.getDirectoryPrefixes(key)) {
+      for (String prefix : ReconcilerKeys.getDirectoryPrefixes(key)) {
         for (RetainedTombstone tombstone : prefixes.get(prefix)) {
           if (!tombstone.getOnlyAtPath()) {
             prunedTimestamp = Math.max(prunedTimestamp, tombstone.getCreatedTimestamp());
@@ -152,9 +152,9 @@ final class StoreFilter {
   private CompletableFuture<Tombstones> findTombstones(ListPage page) {
     Set<String> prefixes = new LinkedHashSet<>();
     page.streamKeys()
-        .map(Schema::getParentPrefix)
+        .map(ReconcilerKeys::getParentPrefix)
         .distinct()
-        .forEach(prefix -> prefixes.addAll(Schema.getDirectoryPrefixes(prefix)));
+        .forEach(prefix -> prefixes.addAll(ReconcilerKeys.getDirectoryPrefixes(prefix)));
     return retained
         .findObjects(Lists.transform(page.objects(), ObjectSummary::key))
         .thenCombine(retained.findPrefixes(prefixes), Tombstones::new);

@@ -90,7 +90,7 @@ record StoreProbe(
   }
 
   CompletableFuture<Optional<ObjectSummary>> findObject(String key) {
-    return observeKeys(Schema.getParentPrefix(key), List.of(key))
+    return observeKeys(ReconcilerKeys.getParentPrefix(key), List.of(key))
         .thenApply(observation -> Optional.ofNullable(observation.objects().get(key)));
   }
 

@@ -34,8 +34,8 @@ import java.util.function.Function;
 
 /**
  * Visits renamed and deleted subtrees one directory at a time. A directory's task queues a task for
- * each subdirectory before it ends, so any node can continue the walk. It waits until no hold
- * covers the backing prefix, because the directory has all its entries only then.
+ * each subdirectory before it ends, so any node can continue the walk. It waits until no prefix
+ * lock covers the backing prefix, because the directory has all its entries only then.
  *
  * @param walkLimiter bounds the walks of renamed directories, which wait for the store
  */
@@ -51,7 +51,7 @@ record SubtreeWalker(
         walkLimiter,
         (row, task) ->
             context
-                .readDirectory(Schema.getId(row), List.of())
+                .readDirectory(ReconcilerKeys.getId(row), List.of())
                 .thenCompose(
                     view ->
                         view.isPresent()
@@ -76,13 +76,15 @@ record SubtreeWalker(
                   DirectoryTask task = row.parse(DirectoryTask.parser());
                   return context
                       .rows()
-                      .isHeld(task.getBackingPrefix())
-                      .thenCompose(held -> held ? completedFuture(null) : action.apply(row, task));
+                      .isPrefixLocked(task.getBackingPrefix())
+                      .thenCompose(
+                          locked -> locked ? completedFuture(null) : action.apply(row, task));
                 }));
   }
 
   private CompletableFuture<Void> walkDirectory(StoredRow row, DirectoryView view) {
-    return visitSlots(Schema.getId(row), /* tombstones= */ false, page -> relocatePage(view, page))
+    return visitSlots(
+            ReconcilerKeys.getId(row), /* tombstones= */ false, page -> relocatePage(view, page))
         .thenCompose(
             unused ->
                 context.finishTask(
@@ -91,7 +93,9 @@ record SubtreeWalker(
                         context
                             .recorder()
                             .addSlotTask(
-                                transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO)));
+                                transaction,
+                                view.getSlotKey(ReconcilerKeys.MARKER_NAME),
+                                Duration.ZERO)));
   }
 
   private CompletableFuture<Boolean> relocatePage(DirectoryView view, List<NamedSlot> page) {
@@ -131,8 +135,8 @@ record SubtreeWalker(
 
   /**
    * The entries of a directory that was deleted as empty are objects that the store did not list
-   * yet, and that its hold has imported since. Nobody asked to delete them, so they return to the
-   * store.
+   * yet, and that its prefix lock has imported since. Nobody asked to delete them, so they return
+   * to the store.
    */
   private void purgeSlots(
       Transaction transaction, long directoryId, DirectoryTask task, List<NamedSlot> slots) {
@@ -158,7 +162,7 @@ record SubtreeWalker(
                     : removal,
                 renames);
       } else if (entry.hasFile() && nonRecursive) {
-        context.schema().locateOwned(entry.getFile().getObjectKey()).delete(transaction);
+        context.rowKeys().locateOwnershipRow(entry.getFile().getObjectKey()).delete(transaction);
       } else if (entry.hasFile()) {
         ReleasedVersions.Builder versions =
             entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())
@@ -195,18 +199,23 @@ record SubtreeWalker(
     Removal removal = task.getRemoval();
     if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())) {
       marker.delete(transaction);
-      context.schema().locateOwned(MarkerKeeper.getObjectKey(marker)).delete(transaction);
+      context
+          .rowKeys()
+          .locateOwnershipRow(DirectoryMarkerReconciler.getObjectKey(marker))
+          .delete(transaction);
     } else {
       long anyBeforeSecond = 0;
       if (Removals.isDated(removal) && !Removals.isNonRecursive(removal)) {
         long second =
-            MarkerKeeper.getMarkerKeys(task.getPrefix()).contains(MarkerKeeper.getObjectKey(marker))
+            DirectoryMarkerReconciler.getMarkerKeys(task.getPrefix())
+                    .contains(DirectoryMarkerReconciler.getObjectKey(marker))
                 ? removal.getLatestEpochSecond()
                 : new RenameDates(task.getRenameEpochSecondsList())
                     .findFirstRename(marker.parse(Marker.parser()).getEpochSecond());
         anyBeforeSecond = second + 1;
       }
-      MarkerKeeper.releaseMarker(transaction, context.recorder(), marker, anyBeforeSecond);
+      DirectoryMarkerReconciler.releaseMarker(
+          transaction, context.recorder(), marker, anyBeforeSecond);
     }
   }
 
@@ -219,7 +228,7 @@ record SubtreeWalker(
         .rows()
         .scanRows(
             List.copyOf(partitions),
-            Schema.newSlotTaskKey(layout),
+            ReconcilerKeys.newSlotTaskKey(layout),
             page -> {
               var changes = new ChangeBatch(context.index());
               page.forEach(task -> changes.add(task, task.address()::delete));
@@ -228,7 +237,7 @@ record SubtreeWalker(
   }
 
   private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {
-    long directoryId = Schema.getId(row);
+    long directoryId = ReconcilerKeys.getId(row);
 
     Function<List<NamedSlot>, CompletableFuture<Boolean>> purgePage =
         page ->
@@ -251,7 +260,8 @@ record SubtreeWalker(
                     row,
                     transaction -> {
                       markers.forEach(marker -> purgeMarker(transaction, marker, task));
-                      Schema.locateById(Table.MOVED_DIRECTORY, directoryId).delete(transaction);
+                      ReconcilerKeys.locateById(Table.MOVED_DIRECTORY, directoryId)
+                          .delete(transaction);
                       transaction.dropDirectory(directoryId);
                     }));
   }

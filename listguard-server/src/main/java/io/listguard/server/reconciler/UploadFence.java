@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Ends the multipart uploads of unacknowledged copies. A completion has a body, so its deadline
  * does not bound it, but it fails once its upload has ended.
  *
- * <p>Invariant: such a claim is resolved only a settle time after its key was found to have no
+ * <p>Invariant: such a claim is resolved only a visibility delay after its key was found to have no
  * upload. That also covers a completion that took effect just before. An acknowledged completion
  * has ended its upload, and the uploads of earlier attempts were fenced before it was sent.
  */
@@ -44,7 +44,7 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
             now -> {
               StoredRow fenced =
                   ClaimRows.createRow(
-                      context.schema(),
+                      context.rowKeys(),
                       Maps.transformValues(claims, claim -> markFenced(claim, now)));
               var changes = new ChangeBatch(context.index());
               changes.add(
@@ -74,7 +74,7 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
         .setFenced(true)
         // The reading is rounded down.
         .setDeadlineEpochSecond(now.getEpochSecond() + 1)
-        .setDueTimestamp(context.recorder().getDueTimestamp(context.config().getSettleTime()))
+        .setDueTimestamp(context.recorder().getDueTimestamp(context.config().getVisibilityDelay()))
         .build();
   }
 }

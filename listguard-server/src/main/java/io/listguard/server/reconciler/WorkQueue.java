@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.common.ValueType;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.DirectoryTask;
@@ -11,11 +12,11 @@ import java.util.stream.Stream;
 
 /** The tables whose rows are pending work, in the order in which work usually passes them. */
 enum WorkQueue {
-  HOLDS(Table.HOLD),
+  PREFIX_LOCKS(Table.PREFIX_LOCK),
   IMPORTS(Table.IMPORT),
   MOVED_DIRECTORIES(Table.MOVED_DIRECTORY),
   DELETED_DIRECTORIES(Table.DELETED_DIRECTORY),
-  NAMES(Table.SLOT_TASK),
+  SLOT_TASKS(Table.SLOT_TASK),
   CLAIMS(Table.CLAIM),
   RELEASED_OBJECTS(Table.RELEASED_OBJECT),
   UPLOAD_LEASES(Table.UPLOAD_LEASE);
@@ -43,12 +44,20 @@ enum WorkQueue {
     return table;
   }
 
+  String getMetricTag() {
+    return switch (this) {
+      case PREFIX_LOCKS -> "holds";
+      case SLOT_TASKS -> "names";
+      default -> ValueType.formatConstant(this);
+    };
+  }
+
   State parseState(StoredRow row) {
     return switch (this) {
-      case HOLDS, IMPORTS -> new State(0);
+      case PREFIX_LOCKS, IMPORTS -> new State(0);
       case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
           new State(row.parse(DirectoryTask.parser()).getDueTimestamp());
-      case NAMES -> {
+      case SLOT_TASKS -> {
         SlotTask task = row.parse(SlotTask.parser());
         yield new State(task.getDueTimestamp(), 1, removeEmpty(Stream.of(task.getProblem())));
       }
@@ -73,8 +82,8 @@ enum WorkQueue {
     return problems.filter(problem -> !problem.isEmpty()).toList();
   }
 
-  /** Returns whether keys start with the driving partition, while the rows are in any partition. */
-  boolean isScattered() {
-    return this == NAMES || this == RELEASED_OBJECTS;
+  /** Returns whether keys start with the owner partition, while the rows are in any partition. */
+  boolean spansPartitions() {
+    return this == SLOT_TASKS || this == RELEASED_OBJECTS;
   }
 }

@@ -32,7 +32,8 @@ import java.util.List;
 import java.util.Map;
 
 /** Adds the reconciler's work to the transaction that causes it, without reading anything. */
-record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerConfig config) {
+record WorkRecorder(
+    Scheduler scheduler, Index index, ReconcilerKeys rowKeys, ReconcilerConfig config) {
   private static final List<String> TEMPORARY_NAME_PREFIXES =
       List.of("_temporary", ".spark-staging", ".hive-staging", "_tmp.");
 
@@ -46,12 +47,13 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
               : getCopyDelay(created.position());
       addSlotTask(transaction, created.position().toSlotKey(), delay);
       if (entry.hasDirectory()) {
-        var markers = new SlotKey(entry.getDirectory().getDirectoryId(), Schema.MARKER_NAME);
+        var markers =
+            new SlotKey(entry.getDirectory().getDirectoryId(), ReconcilerKeys.MARKER_NAME);
         addSlotTask(transaction, markers, delay);
       }
     } else if (change instanceof NamespaceChange.Adopted adopted) {
       if (adopted.entry().hasFile()) {
-        schema.locateOwned(adopted.entry().getFile().getObjectKey()).putEmpty(transaction);
+        rowKeys.locateOwnershipRow(adopted.entry().getFile().getObjectKey()).putEmpty(transaction);
       }
     } else if (change instanceof NamespaceChange.Removed removed) {
       recordRemoval(transaction, removed);
@@ -74,7 +76,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
       releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
     } else {
       DirectoryEntry directory = entry.getDirectory();
-      holdBackingPrefix(
+      lockBackingPrefix(
           transaction,
           directory,
           position.parent().getCutoffAfterRemoval(directory, removal.getLatestEpochSecond()),
@@ -101,7 +103,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(moved.source(), entry));
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
-      holdBackingPrefix(transaction, entry.getDirectory());
+      lockBackingPrefix(transaction, entry.getDirectory());
       retainSubtree(transaction, moved.source(), moved.removal());
       addMovedDirectory(
           transaction, entry.getDirectory(), moved.destination().toPath().toPrefix(), copyDelay);
@@ -111,7 +113,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   /** Keeps what a directory's tombstone hides, since the next use of its name replaces the slot. */
   private void retainSubtree(Transaction transaction, Position position, Removal removal) {
     if (!Removals.isNonRecursive(removal) && !isInTemporaryDirectory(position)) {
-      schema
+      rowKeys
           .locateRetainedAtPath(position.toPath().toPrefix())
           .put(
               transaction,
@@ -145,7 +147,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   /** Returns when a first attempt to prune is likely to succeed. Safety does not depend on it. */
   private Duration getPruneDelay(Position position, Entry removed) {
     return mayHaveNaturalKeys(position, removed)
-        ? config.getDeleteTime()
+        ? config.getDeleteDuration()
         : config.getConcurrentWriteDelay();
   }
 
@@ -160,7 +162,8 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
   }
 
   void addSlotTask(Transaction transaction, SlotKey slot, Duration delay) {
-    Schema.locateSlotTask(transaction, slot).put(transaction, createSlotTask(delay).build());
+    ReconcilerKeys.locateSlotTask(transaction, slot)
+        .put(transaction, createSlotTask(delay).build());
   }
 
   /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
@@ -169,13 +172,13 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     if (slot.getVersion() < layout.epoch()
         && transaction.getPartition(key) != layout.getShardPartition(0)) {
       transaction.deleteRow(
-          layout.getShardPartition(0), Schema.locateSlotTask(transaction, key).key());
+          layout.getShardPartition(0), ReconcilerKeys.locateSlotTask(transaction, key).key());
     }
   }
 
   void addMovedDirectory(
       Transaction transaction, DirectoryEntry directory, String prefix, Duration delay) {
-    Schema.locateById(Table.MOVED_DIRECTORY, directory.getDirectoryId())
+    ReconcilerKeys.locateById(Table.MOVED_DIRECTORY, directory.getDirectoryId())
         .put(transaction, createDirectoryTask(directory, prefix, delay).build());
   }
 
@@ -185,7 +188,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
       String prefix,
       Removal removal,
       RenameDates parentRenames) {
-    Schema.locateById(Table.DELETED_DIRECTORY, directory.getDirectoryId())
+    ReconcilerKeys.locateById(Table.DELETED_DIRECTORY, directory.getDirectoryId())
         .put(
             transaction,
             createDirectoryTask(directory, prefix, Duration.ZERO)
@@ -203,26 +206,26 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
         .setBackingPrefix(directory.getBackingPrefix());
   }
 
-  /** Holds the backing prefix of a directory that has a cutoff of its own. */
-  void holdBackingPrefix(Transaction transaction, DirectoryEntry directory) {
-    holdBackingPrefix(
+  /** Locks the backing prefix of a directory that has a cutoff of its own. */
+  void lockBackingPrefix(Transaction transaction, DirectoryEntry directory) {
+    lockBackingPrefix(
         transaction, directory, directory.getCutoffEpochSecond(), /* retainsTombstones= */ false);
   }
 
-  private void holdBackingPrefix(
+  private void lockBackingPrefix(
       Transaction transaction,
       DirectoryEntry directory,
       long cutoffSecond,
       boolean retainsTombstones) {
     if (DirectoryIds.isBacked(directory.getDirectoryId())) {
-      var hold =
+      var prefixLock =
           ImportTask.newBuilder()
               .setDirectoryId(directory.getDirectoryId())
               .setPrefix(directory.getBackingPrefix())
               .setCutoffEpochSecond(cutoffSecond)
               .setRetainsTombstones(retainsTombstones);
-      Schema.locateImport(Table.HOLD, hold.getPrefix(), createToken())
-          .put(transaction, hold.build());
+      ReconcilerKeys.locateImport(Table.PREFIX_LOCK, prefixLock.getPrefix(), createToken())
+          .put(transaction, prefixLock.build());
     }
   }
 
@@ -270,7 +273,7 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
             boolean natural = StagingKeys.isNaturalKey(key);
             groups
                 .computeIfAbsent(
-                    new Group(transaction.getPartition(slot), Schema.getParentPrefix(key)),
+                    new Group(transaction.getPartition(slot), ReconcilerKeys.getParentPrefix(key)),
                     unused -> new LinkedHashMap<>())
                 .put(key, natural ? getObjectEtag(released.file()) : "");
             if (natural) {
@@ -307,17 +310,17 @@ record WorkRecorder(Scheduler scheduler, Index index, Schema schema, ReconcilerC
     for (String key : etags.keySet()) {
       ReleasedVersions ofKey = versions.get(key);
       if (ofKey != null) {
-        released.putVersions(Schema.getLastName(key), ofKey);
+        released.putVersions(ReconcilerKeys.getLastName(key), ofKey);
       }
     }
-    schema.locateRelease(partition, first.getKey()).put(transaction, released.build());
+    rowKeys.locateRelease(partition, first.getKey()).put(transaction, released.build());
   }
 
   /** Returns the {@code etags} that {@link #releaseObjects} wrote in {@code row}. */
   static Map<String, String> parseReleasedEtags(StoredRow row) {
     ReleasedObject released = row.parse(ReleasedObject.parser());
     Map<String, String> etags = new LinkedHashMap<>();
-    etags.put(Schema.getObjectKey(row), released.getEtag());
+    etags.put(ReconcilerKeys.getObjectKey(row), released.getEtag());
     etags.putAll(released.getSiblingEtagsMap());
     return etags;
   }

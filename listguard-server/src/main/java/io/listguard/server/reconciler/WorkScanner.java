@@ -19,15 +19,18 @@ import java.util.function.Predicate;
 /**
  * Starts the scans of the work queues.
  *
- * <p>A queue has a lane per partition, which that partition's leader drives. Leadership only
- * divides the work: two nodes that drive one lane cause conflicts and nothing worse.
+ * <p>Each queue is partitioned, and the leader of its owner partition scans each part. Leadership
+ * only divides the work: two nodes that scan the same rows cause conflicts and nothing worse.
  */
 final class WorkScanner {
 
   interface Handler {
     CompletableFuture<Void> handleRows(List<StoredRow> dueRows);
 
-    /** Returns whether this node handles and counts {@code row}, if several nodes scan its lane. */
+    /**
+     * Returns whether this node handles and counts {@code row}, if several nodes scan its queue
+     * partition.
+     */
     default boolean isAssigned(StoredRow row) {
       return true;
     }
@@ -47,43 +50,45 @@ final class WorkScanner {
     }
   }
 
-  record Lane(WorkQueue queue, int driver) {
+  record QueuePartition(WorkQueue queue, int ownerPartition) {
     KeyBuilder newKeyPrefix() {
       KeyBuilder key = queue.getTable().newKey();
-      return queue.isScattered() ? key.add(driver) : key;
+      return queue.spansPartitions() ? key.add(ownerPartition) : key;
     }
   }
 
   private final ReconcilerContext context;
-  private final IntPredicate isDriver;
-  private final Map<Lane, LaneScanner> scanners = new LinkedHashMap<>();
+  private final IntPredicate leadsPartition;
+  private final Map<QueuePartition, QueuePartitionScanner> scanners = new LinkedHashMap<>();
 
-  /** Creates the scanner of the lanes that the partitions in {@code drivers} drive. */
+  /** Creates the scanner of the queue partitions that the partitions in {@code drivers} drive. */
   WorkScanner(
       ReconcilerContext context,
-      List<Integer> drivers,
-      IntPredicate isDriver,
+      List<Integer> ownerPartitions,
+      IntPredicate leadsPartition,
       Map<WorkQueue, Handler> handlers) {
     this.context = context;
-    this.isDriver = isDriver;
+    this.leadsPartition = leadsPartition;
     new EnumMap<>(handlers)
         .forEach(
             (queue, handler) -> {
-              for (int driver : drivers) {
-                var lane = new Lane(queue, driver);
-                scanners.put(lane, new LaneScanner(context, lane, isDriver, handler));
+              for (int ownerPartition : ownerPartitions) {
+                var queuePartition = new QueuePartition(queue, ownerPartition);
+                scanners.put(
+                    queuePartition,
+                    new QueuePartitionScanner(context, queuePartition, leadsPartition, handler));
               }
             });
   }
 
   CompletableFuture<Void> startScans() {
-    Map<Lane, LaneScanner> idle = new LinkedHashMap<>();
+    Map<QueuePartition, QueuePartitionScanner> idle = new LinkedHashMap<>();
     scanners.forEach(
-        (lane, scanner) -> {
-          if (!isDriver.test(lane.driver())) {
-            context.monitor().recordScan(lane, new LaneSummary());
+        (queuePartition, scanner) -> {
+          if (!leadsPartition.test(queuePartition.ownerPartition())) {
+            context.monitor().recordScan(queuePartition, new ScanSummary());
           } else if (!scanner.isRunning()) {
-            idle.put(lane, scanner);
+            idle.put(queuePartition, scanner);
           }
         });
     return idle.isEmpty()
@@ -91,45 +96,54 @@ final class WorkScanner {
         : context.index().takeTimestamp().thenCompose(timestamp -> startScans(idle, timestamp));
   }
 
-  /** One request per partition finds which lanes have rows in it. */
-  private CompletableFuture<Void> startScans(Map<Lane, LaneScanner> idle, long timestamp) {
-    Map<Lane, Set<Integer>> occupiedPartitions = new LinkedHashMap<>();
+  /** One request per partition finds which queue partitions have rows in it. */
+  private CompletableFuture<Void> startScans(
+      Map<QueuePartition, QueuePartitionScanner> idle, long timestamp) {
+    Map<QueuePartition, Set<Integer>> occupiedPartitions = new LinkedHashMap<>();
     idle.forEach(
-        (lane, scanner) -> {
+        (queuePartition, scanner) -> {
           if (scanner.needsFullScan()) {
-            occupiedPartitions.put(lane, new ConcurrentSkipListSet<>());
+            occupiedPartitions.put(queuePartition, new ConcurrentSkipListSet<>());
           } else {
             scanner.startPartialScan(timestamp);
           }
         });
     return Futures.runAll(
-            context.schema().getPartitions(),
+            context.rowKeys().getPartitions(),
             partition -> probePartition(partition, occupiedPartitions))
         .whenComplete(
             (unused, failure) ->
                 occupiedPartitions.forEach(
-                    (lane, partitions) ->
-                        requireNonNull(idle.get(lane)).startFullScan(List.copyOf(partitions))));
+                    (queuePartition, partitions) ->
+                        requireNonNull(idle.get(queuePartition))
+                            .startFullScan(List.copyOf(partitions))));
   }
 
   private CompletableFuture<Void> probePartition(
-      int partition, Map<Lane, Set<Integer>> occupiedPartitions) {
-    List<Lane> lanes =
+      int partition, Map<QueuePartition, Set<Integer>> occupiedPartitions) {
+    List<QueuePartition> queuePartitions =
         occupiedPartitions.keySet().stream()
-            .filter(lane -> lane.queue().isScattered() || lane.driver() == partition)
+            .filter(
+                queuePartition ->
+                    queuePartition.queue().spansPartitions()
+                        || queuePartition.ownerPartition() == partition)
             .toList();
-    if (lanes.isEmpty()) {
+    if (queuePartitions.isEmpty()) {
       return completedFuture(null);
     }
     return context
         .rows()
         .findFirstRows(
             partition,
-            Maps.toMap(lanes, lane -> RowFinder.createRangeQuery(lane.newKeyPrefix(), 1)))
+            Maps.toMap(
+                queuePartitions,
+                queuePartition -> RowFinder.createRangeQuery(queuePartition.newKeyPrefix(), 1)))
         .thenAccept(
             found ->
                 found
                     .keySet()
-                    .forEach(lane -> requireNonNull(occupiedPartitions.get(lane)).add(partition)));
+                    .forEach(
+                        queuePartition ->
+                            requireNonNull(occupiedPartitions.get(queuePartition)).add(partition)));
   }
 }

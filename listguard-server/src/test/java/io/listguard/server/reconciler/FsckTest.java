@@ -43,12 +43,14 @@ class FsckTest {
     fixture.putFile("/unowned", "u");
     fixture.assertConvergesTo(Map.of("d/f", "f", "unowned", "u"));
     long directoryId = fixture.lookUp(NamespacePath.parse("/d")).getDirectory().getDirectoryId();
-    deleteRow(transaction -> Schema.locateById(Table.PARENT_LINK, directoryId));
-    deleteRow(transaction -> new Schema(SimulatedCluster.PARTITION_COUNT).locateOwned("unowned"));
+    deleteRow(transaction -> ReconcilerKeys.locateById(Table.PARENT_LINK, directoryId));
+    deleteRow(
+        transaction ->
+            new ReconcilerKeys(SimulatedCluster.PARTITION_COUNT).locateOwnershipRow("unowned"));
     fixture.putFile("/stalled", "");
     deleteRow(
         transaction ->
-            Schema.locateSlotTask(transaction, new SlotKey(DirectoryIds.ROOT, "stalled")));
+            ReconcilerKeys.locateSlotTask(transaction, new SlotKey(DirectoryIds.ROOT, "stalled")));
 
     assertThat(runFsck(false))
         .containsExactlyInAnyOrder(

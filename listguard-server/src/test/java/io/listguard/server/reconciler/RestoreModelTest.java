@@ -177,7 +177,7 @@ class RestoreModelTest {
 
   /** An empty {@code _SUCCESS} goes with the last other file of its directory. */
   private boolean isDroppedSuccessFile(String key) {
-    String prefix = Schema.getParentPrefix(key);
+    String prefix = ReconcilerKeys.getParentPrefix(key);
     Map<String, Node> output =
         Maps.filterEntries(
             backedUpNodes,

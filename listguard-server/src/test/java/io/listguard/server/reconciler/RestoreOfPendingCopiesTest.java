@@ -102,7 +102,7 @@ class RestoreOfPendingCopiesTest {
 
     BackupWriter.writeBackup(connection, file);
 
-    assertThat(fixture.getCluster().countRows(Table.HOLD)).isOne();
+    assertThat(fixture.getCluster().countRows(Table.PREFIX_LOCK)).isOne();
     fixture.killCluster();
     fixture.startEmptyCluster(2);
     Restore.restoreBackup(connection, file, differences::add);

@@ -57,7 +57,7 @@ public enum Table {
   /** Directory id to DirectoryTask. */
   DELETED_DIRECTORY(37),
   /** Partition 0: (displaced backing prefix, number) to ImportTask. */
-  HOLD(38),
+  PREFIX_LOCK(38),
   /** Partition 0: (prefix, directory id) to ImportTask. */
   IMPORT(39),
   /** (directory id, object key) to Marker. */

@@ -16,35 +16,36 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
- * Scans one lane, and passes each page's due rows to the handler. One scan runs at a time.
+ * Scans one queue partition, and passes each page's due rows to the handler. One scan runs at a
+ * time.
  *
- * <p>Rows wait for minutes, so a large lane is read in full only every half lag bound. In between,
- * only the key ranges that were seen to have a due row are read. That can delay a new row, and
- * cannot lose it.
+ * <p>Rows wait for minutes, so a large queue partition is read in full only every half lag bound.
+ * In between, only the key ranges that were seen to have a due row are read. That can delay a new
+ * row, and cannot lose it.
  */
-final class LaneScanner {
-  private static final int LARGE_LANE_ITEM_COUNT = 1024;
+final class QueuePartitionScanner {
+  private static final int LARGE_ITEM_COUNT = 1024;
 
   /** The key range from the end of the previous segment, and what its last scan found. */
-  private record Segment(ByteString endKey, LaneSummary summary) {}
+  private record Segment(ByteString endKey, ScanSummary summary) {}
 
   private final ReconcilerContext context;
-  private final WorkScanner.Lane lane;
-  private final IntPredicate isDriver;
+  private final WorkScanner.QueuePartition queuePartition;
+  private final IntPredicate leadsPartition;
   private final WorkScanner.Handler handler;
   private List<Segment> segments = List.of();
   private long nextFullScanTimestamp;
   private CompletableFuture<Void> previousPage = completedFuture(null);
   private volatile boolean running;
 
-  LaneScanner(
+  QueuePartitionScanner(
       ReconcilerContext context,
-      WorkScanner.Lane lane,
-      IntPredicate isDriver,
+      WorkScanner.QueuePartition queuePartition,
+      IntPredicate leadsPartition,
       WorkScanner.Handler handler) {
     this.context = context;
-    this.lane = lane;
-    this.isDriver = isDriver;
+    this.queuePartition = queuePartition;
+    this.leadsPartition = leadsPartition;
     this.handler = handler;
   }
 
@@ -56,11 +57,11 @@ final class LaneScanner {
     return context.index().getLatestTimestamp() >= nextFullScanTimestamp;
   }
 
-  /** Reads the whole lane, which has rows only in {@code partitions}. */
+  /** Reads the whole queue partition, which has rows only in {@code partitions}. */
   void startFullScan(List<Integer> partitions) {
     nextFullScanTimestamp =
         context.index().getLatestTimestamp() + context.config().lagBound().toNanos() / 2;
-    KeyBuilder prefix = lane.newKeyPrefix();
+    KeyBuilder prefix = queuePartition.newKeyPrefix();
     startScan(
         () ->
             partitions.isEmpty()
@@ -71,7 +72,9 @@ final class LaneScanner {
   /** Reads the segments that have a row which is due at {@code timestamp}. */
   void startPartialScan(long timestamp) {
     List<Integer> partitions =
-        lane.queue().isScattered() ? context.schema().getPartitions() : List.of(lane.driver());
+        queuePartition.queue().spansPartitions()
+            ? context.rowKeys().getPartitions()
+            : List.of(queuePartition.ownerPartition());
     Queue<Segment> remaining = new ArrayDeque<>(segments);
     Supplier<CompletableFuture<Void>> scanNextSegment =
         () -> {
@@ -86,7 +89,7 @@ final class LaneScanner {
           }
           ByteString startKey =
               segments.isEmpty()
-                  ? lane.newKeyPrefix().build()
+                  ? queuePartition.newKeyPrefix().build()
                   : segments.get(segments.size() - 1).endKey();
           return scanRange(partitions, startKey, segment.endKey());
         };
@@ -108,12 +111,12 @@ final class LaneScanner {
   }
 
   private void finishScan(boolean complete) {
-    var total = new LaneSummary();
+    var total = new ScanSummary();
     if (complete) {
       segments.forEach(segment -> total.addAll(segment.summary()));
-      context.monitor().recordScan(lane, total);
+      context.monitor().recordScan(queuePartition, total);
     }
-    if (total.itemCount < LARGE_LANE_ITEM_COUNT) {
+    if (total.itemCount < LARGE_ITEM_COUNT) {
       nextFullScanTimestamp = 0;
     }
     running = false;
@@ -134,10 +137,10 @@ final class LaneScanner {
   /** Two pages are handled at a time. One that fails does not keep the scan from the next. */
   private CompletableFuture<Boolean> handlePage(List<StoredRow> page, ByteString endKey) {
     long now = context.index().getLatestTimestamp();
-    var summary = new LaneSummary();
+    var summary = new ScanSummary();
     List<StoredRow> dueRows = new ArrayList<>();
     for (StoredRow row : Iterables.filter(page, handler::isAssigned)) {
-      WorkQueue.State state = lane.queue().parseState(row);
+      WorkQueue.State state = queuePartition.queue().parseState(row);
       summary.addRow(state, now);
       if (state.dueTimestamp() <= now) {
         dueRows.add(row);
@@ -152,7 +155,7 @@ final class LaneScanner {
     if (dueRows.isEmpty()) {
       return completedFuture(true);
     }
-    if (!isDriver.test(lane.driver())) {
+    if (!leadsPartition.test(queuePartition.ownerPartition())) {
       return completedFuture(false);
     }
     CompletableFuture<Void> awaited = previousPage;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class WorkSurveyorTest {
+class BacklogSamplerTest {
   private final ReconcilerFixture fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
 
   private WorkSurvey takeSurvey() {

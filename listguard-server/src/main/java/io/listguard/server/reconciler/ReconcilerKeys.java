@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * The keys and partitions of the reconciler's rows, which are part of the disk format. The rows of
  * sibling objects are adjacent, so that one LIST page checks a page of rows.
  */
-record Schema(int partitionCount) {
-  /** Has every hold and import, and the bucket ownership row. */
+record ReconcilerKeys(int partitionCount) {
+  /** Has every prefix lock and import, and the bucket ownership row. */
   static final int GLOBAL_PARTITION = 0;
 
   /** In a task or claim, the name that stands for the markers of the directory. */
@@ -114,7 +114,7 @@ record Schema(int partitionCount) {
   }
 
   /** Not for a client's staging key, whose row is in the partition that committed the file. */
-  RowAddress locateOwned(String objectKey) {
+  RowAddress locateOwnershipRow(String objectKey) {
     return new RowAddress(getPartition(objectKey), getOwnedKey(objectKey));
   }
 
@@ -138,12 +138,12 @@ record Schema(int partitionCount) {
 
   /**
    * A release is stored in the {@code partition} that makes it. The releases of a natural key's
-   * siblings are driven together by the partition of their claims.
+   * siblings are scanned together by the leader of the partition of their claims.
    */
   RowAddress locateRelease(int partition, String objectKey) {
-    int driver = StagingKeys.isStagingKey(objectKey) ? partition : getPartition(objectKey);
+    int ownerPartition = StagingKeys.isStagingKey(objectKey) ? partition : getPartition(objectKey);
     return new RowAddress(
-        partition, Table.RELEASED_OBJECT.newKey().add(driver).add(objectKey).build());
+        partition, Table.RELEASED_OBJECT.newKey().add(ownerPartition).add(objectKey).build());
   }
 
   /**
@@ -185,12 +185,12 @@ record Schema(int partitionCount) {
         Table.MARKER.newKey().add(directoryId).add(objectKey).build());
   }
 
-  /** {@code discriminator} tells apart the holds, or the imports, of one prefix. */
+  /** {@code discriminator} tells apart the prefix locks, or the imports, of one prefix. */
   static RowAddress locateImport(Table table, String prefix, long discriminator) {
     return new RowAddress(GLOBAL_PARTITION, newImportKey(table, prefix).add(discriminator).build());
   }
 
-  /** Starts the keys of the holds, or of the imports, of exactly {@code prefix}. */
+  /** Starts the keys of the prefix locks, or of the imports, of exactly {@code prefix}. */
   static KeyBuilder newImportKey(Table table, String prefix) {
     return table.newKey().add(prefix + SEPARATOR);
   }

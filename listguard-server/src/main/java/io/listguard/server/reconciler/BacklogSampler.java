@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Counts the tombstones, and the progress of some renamed directories that have pending work. It
  * reads the index, so any node reports a rename that another has started.
  */
-final class WorkSurveyor {
+final class BacklogSampler {
   private static final int MAX_RENAME_COUNT = 10;
   private static final int SAMPLES_PER_TABLE_AND_PARTITION = 4;
   private static final long MAX_COUNT = 2_000_000;
@@ -42,7 +42,7 @@ final class WorkSurveyor {
   private @Nullable CompletableFuture<WorkSurvey> latest;
   private volatile long expiryNanos;
 
-  WorkSurveyor(ReconcilerContext context) {
+  BacklogSampler(ReconcilerContext context) {
     this.context = context;
   }
 
@@ -77,7 +77,7 @@ final class WorkSurveyor {
     return context
         .rows()
         .scanRows(
-            context.schema().getPartitions(),
+            context.rowKeys().getPartitions(),
             Table.TOMBSTONE.newKey(),
             rows -> {
               survey.setTombstoneCount(survey.getTombstoneCount() + rows.size());
@@ -90,7 +90,7 @@ final class WorkSurveyor {
   private CompletableFuture<List<IndexedDirectory>> findRenamedDirectories() {
     Set<Long> ids = new ConcurrentSkipListSet<>();
     return Futures.runAll(
-            context.schema().getPartitions(), partition -> sampleDirectoryIds(partition, ids))
+            context.rowKeys().getPartitions(), partition -> sampleDirectoryIds(partition, ids))
         .thenCompose(unused -> Futures.mapAll(ids, this::findRenamedAncestor))
         .thenApply(
             found ->
@@ -110,8 +110,9 @@ final class WorkSurveyor {
                 .thenAccept(
                     rows -> rows.stream().map(idGetter).filter(id -> id != 0).forEach(ids::add));
     return CompletableFuture.allOf(
-        sampleTable.apply(Table.HOLD, row -> row.parse(ImportTask.parser()).getDirectoryId()),
-        sampleTable.apply(Table.MOVED_DIRECTORY, Schema::getId),
+        sampleTable.apply(
+            Table.PREFIX_LOCK, row -> row.parse(ImportTask.parser()).getDirectoryId()),
+        sampleTable.apply(Table.MOVED_DIRECTORY, ReconcilerKeys::getId),
         sampleTable.apply(
             Table.CLAIM, row -> row.parse(Claim.parser()).getWrite().getDirectoryId()),
         sampleSlotTasks(partition, 0, SAMPLES_PER_TABLE_AND_PARTITION, ids));
@@ -133,7 +134,7 @@ final class WorkSurveyor {
               if (results.get(0).isEmpty()) {
                 return completedFuture(null);
               }
-              long id = Schema.getSlotKey(results.get(0).get(0)).directoryId();
+              long id = ReconcilerKeys.getSlotKey(results.get(0).get(0)).directoryId();
               ids.add(id);
               return remainingCount == 1
                   ? completedFuture(null)
@@ -189,7 +190,7 @@ final class WorkSurveyor {
             if (entry.hasDirectory()) {
               unvisited.add(directory.resolveChild(named.getName(), entry));
             } else {
-              boolean moved = !Relocator.isDisplaced(entry, prefix + named.getName());
+              boolean moved = !Relocator.needsCopy(entry, prefix + named.getName());
               rename
                   .setFileCount(rename.getFileCount() + 1)
                   .setMovedFileCount(rename.getMovedFileCount() + (moved ? 1 : 0));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Gives each empty directory a marker at its path. It releases the markers that a rename left
  * behind, and its own marker once the directory has a child.
  */
-final class MarkerKeeper {
+final class DirectoryMarkerReconciler {
   private static final int MAX_CHECKED_DIRECTORIES = 10_000;
 
   private final ReconcilerContext context;
@@ -38,7 +38,7 @@ final class MarkerKeeper {
   private final Cache<Long, Long> checkTimestamps =
       Caffeine.newBuilder().maximumSize(MAX_CHECKED_DIRECTORIES).executor(Runnable::run).build();
 
-  MarkerKeeper(ReconcilerContext context, ClaimSender sender) {
+  DirectoryMarkerReconciler(ReconcilerContext context, ClaimSender sender) {
     this.context = context;
     this.sender = sender;
   }
@@ -52,9 +52,13 @@ final class MarkerKeeper {
   }
 
   static void adoptMarker(
-      Transaction transaction, Schema schema, long directoryId, String key, Marker.Builder marker) {
-    schema.locateOwned(key).putEmpty(transaction);
-    Schema.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
+      Transaction transaction,
+      ReconcilerKeys rowKeys,
+      long directoryId,
+      String key,
+      Marker.Builder marker) {
+    rowKeys.locateOwnershipRow(key).putEmpty(transaction);
+    ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
   }
 
   /** Also releases any other version that is dated before {@code anyBeforeSecond}. */
@@ -213,7 +217,7 @@ final class MarkerKeeper {
                           // An import may have adopted the foreign marker, which then stays.
                           if (available
                               || markers.stream()
-                                  .map(MarkerKeeper::getObjectKey)
+                                  .map(DirectoryMarkerReconciler::getObjectKey)
                                   .anyMatch(markerKey::equals)) {
                             task.reportProblem(
                                 context,
@@ -229,7 +233,8 @@ final class MarkerKeeper {
   private CompletableFuture<Void> startMarkerCopy(
       DirectoryView view, PendingSlot task, StoredRow source, long observedNanos, String key) {
     ClaimAttempt write =
-        ClaimAttempt.createWrite(context, view, Schema.MARKER_NAME, key, task.row()::delete);
+        ClaimAttempt.createWrite(
+            context, view, ReconcilerKeys.MARKER_NAME, key, task.row()::delete);
     Claim.Builder claim = write.claim().toBuilder();
     claim.getWriteBuilder().setSourceMarkerKey(getObjectKey(source));
     var attempt = new ClaimAttempt(key, claim.build(), toSource(source), write.change());
@@ -273,7 +278,9 @@ final class MarkerKeeper {
     Transaction transaction = context.index().beginBackgroundTransaction();
     obsoleteMarkers.forEach(
         marker -> releaseMarker(transaction, context.recorder(), marker, /* anyBeforeSecond= */ 0));
-    context.recorder().addSlotTask(transaction, view.getSlotKey(Schema.MARKER_NAME), Duration.ZERO);
+    context
+        .recorder()
+        .addSlotTask(transaction, view.getSlotKey(ReconcilerKeys.MARKER_NAME), Duration.ZERO);
     return transaction.commit().thenRun(() -> {});
   }
 
@@ -303,7 +310,11 @@ final class MarkerKeeper {
                               }
                               ClaimAttempt attempt =
                                   ClaimAttempt.createWrite(
-                                      context, view, Schema.MARKER_NAME, key, task.row()::delete);
+                                      context,
+                                      view,
+                                      ReconcilerKeys.MARKER_NAME,
+                                      key,
+                                      task.row()::delete);
                               return sender
                                   .startAttempts(
                                       List.of(List.of(attempt)),
@@ -316,14 +327,14 @@ final class MarkerKeeper {
   private CompletableFuture<Boolean> isAvailable(String key) {
     return context
         .rows()
-        .isHeld(key)
+        .isPrefixLocked(key)
         .thenCompose(
-            held ->
-                held
+            locked ->
+                locked
                     ? completedFuture(false)
                     : context
                         .rows()
-                        .findRows(List.of(key), context.schema()::locateOwned)
+                        .findRows(List.of(key), context.rowKeys()::locateOwnershipRow)
                         .thenApply(Map::isEmpty));
   }
 }

@@ -1,7 +1,9 @@
 package io.listguard.server.reconciler;
 
-/** What a scan of a lane, or of a part of it, found. It is not changed after the scan. */
-final class LaneSummary {
+/**
+ * What a scan of a queue partition, or of a part of it, found. It is not changed after the scan.
+ */
+final class ScanSummary {
   long itemCount;
   long problemCount;
   String sampleProblem = "";
@@ -11,7 +13,7 @@ final class LaneSummary {
 
   long earliestDueTimestamp = Long.MAX_VALUE;
 
-  void addAll(LaneSummary other) {
+  void addAll(ScanSummary other) {
     itemCount += other.itemCount;
     problemCount += other.problemCount;
     if (other.problemCount > 0) {
