@@ -1,10 +1,17 @@
 package io.listguard.common;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Runs asynchronous actions of a bounded total weight at once, and starts the others in order. */
 public final class ConcurrencyLimiter {
@@ -28,6 +35,18 @@ public final class ConcurrencyLimiter {
     return acquirePermits(weight)
         .thenCompose(unused -> action.get())
         .whenComplete((value, failure) -> releasePermits(weight));
+  }
+
+  /** Groups {@code items} by {@code classifier}, and runs {@code action} on each group. */
+  public <K, T> CompletableFuture<Void> runGroups(
+      Collection<T> items,
+      Function<T, K> classifier,
+      BiFunction<K, List<T>, CompletableFuture<Void>> action) {
+    Map<K, List<T>> groups =
+        items.stream()
+            .collect(Collectors.groupingBy(classifier, LinkedHashMap::new, Collectors.toList()));
+    return Futures.runAll(
+        groups.entrySet(), group -> run(() -> action.apply(group.getKey(), group.getValue())));
   }
 
   private synchronized CompletableFuture<Void> acquirePermits(int weight) {

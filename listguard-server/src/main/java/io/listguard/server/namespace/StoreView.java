@@ -212,6 +212,10 @@ public final class StoreView {
     return copySecond == 0 ? Math.floorDiv(file.getModificationTimeMillis(), 1000) : copySecond;
   }
 
+  public static String getObjectEtag(FileEntry file) {
+    return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
+  }
+
   public static Entry toDirectory(String key) {
     return Entry.newBuilder()
         .setDirectory(DirectoryEntry.newBuilder().setBackingPrefix(key + "/"))

@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.PendingRename;
 import io.listguard.protocol.wire.WorkSurvey;
@@ -13,6 +14,7 @@ import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.ImportTask;
 import java.util.ArrayDeque;
@@ -38,18 +40,34 @@ final class BacklogSampler {
   /** Reusing a result for about ten times its cost bounds the load. */
   private static final long REUSE_NANOS_PER_ROW = 20_000;
 
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final NamespaceService namespace;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final RowFinder rowFinder;
+  private final DirectoryViewReader views;
   private @Nullable CompletableFuture<WorkSurvey> latest;
   private volatile long expiryNanos;
 
-  BacklogSampler(ReconcilerContext context) {
-    this.context = context;
+  BacklogSampler(
+      Scheduler scheduler,
+      NamespaceService namespace,
+      Index index,
+      ReconcilerKeys rowKeys,
+      RowFinder rowFinder,
+      DirectoryViewReader views) {
+    this.scheduler = scheduler;
+    this.namespace = namespace;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.rowFinder = rowFinder;
+    this.views = views;
   }
 
   synchronized CompletableFuture<WorkSurvey> getSurvey() {
     if (latest == null
         || latest.isCompletedExceptionally()
-        || (latest.isDone() && context.scheduler().nanoTime() - expiryNanos >= 0)) {
+        || (latest.isDone() && scheduler.nanoTime() - expiryNanos >= 0)) {
       latest =
           findRenamedDirectories()
               .thenCompose(directories -> Futures.mapAll(directories, this::measureRename))
@@ -65,7 +83,7 @@ final class BacklogSampler {
                     long rowCount =
                         survey.getTombstoneCount()
                             + renames.stream().mapToLong(PendingRename::getFileCount).sum();
-                    expiryNanos = context.scheduler().nanoTime() + rowCount * REUSE_NANOS_PER_ROW;
+                    expiryNanos = scheduler.nanoTime() + rowCount * REUSE_NANOS_PER_ROW;
                     return survey.build();
                   });
     }
@@ -74,10 +92,9 @@ final class BacklogSampler {
 
   private CompletableFuture<WorkSurvey.Builder> countTombstones() {
     var survey = WorkSurvey.newBuilder();
-    return context
-        .rows()
+    return rowFinder
         .scanRows(
-            context.rowKeys().getPartitions(),
+            rowKeys.getPartitions(),
             Table.TOMBSTONE.newKey(),
             rows -> {
               survey.setTombstoneCount(survey.getTombstoneCount() + rows.size());
@@ -89,8 +106,7 @@ final class BacklogSampler {
 
   private CompletableFuture<List<IndexedDirectory>> findRenamedDirectories() {
     Set<Long> ids = new ConcurrentSkipListSet<>();
-    return Futures.runAll(
-            context.rowKeys().getPartitions(), partition -> sampleDirectoryIds(partition, ids))
+    return Futures.runAll(rowKeys.getPartitions(), partition -> sampleDirectoryIds(partition, ids))
         .thenCompose(unused -> Futures.mapAll(ids, this::findRenamedAncestor))
         .thenApply(
             found ->
@@ -104,8 +120,7 @@ final class BacklogSampler {
   private CompletableFuture<Void> sampleDirectoryIds(int partition, Set<Long> ids) {
     BiFunction<Table, Function<StoredRow, Long>, CompletableFuture<Void>> sampleTable =
         (table, idGetter) ->
-            context
-                .rows()
+            rowFinder
                 .readRange(partition, table.newKey(), SAMPLES_PER_TABLE_AND_PARTITION)
                 .thenAccept(
                     rows -> rows.stream().map(idGetter).filter(id -> id != 0).forEach(ids::add));
@@ -126,8 +141,7 @@ final class BacklogSampler {
             .setStartKey(Table.SLOT_TASK.newKey().add(partition).add(firstId).build())
             .setEndKey(Table.SLOT_TASK.newKey().add(partition).buildPrefixEnd())
             .setLimit(1);
-    return context
-        .rows()
+    return rowFinder
         .runQueries(partition, List.of(query.build()))
         .thenCompose(
             results -> {
@@ -145,7 +159,7 @@ final class BacklogSampler {
   /** Returns the deepest directory on the path of {@code directoryId} that has been renamed. */
   private CompletableFuture<Optional<IndexedDirectory>> findRenamedAncestor(long directoryId) {
     return Futures.recover(
-        context
+        views
             .readDirectory(directoryId, List.of())
             .thenCompose(
                 view ->
@@ -161,8 +175,7 @@ final class BacklogSampler {
       IndexedDirectory directory, long timestamp) {
     return directory.entry().getDirectory().getRenameToken() != 0
         ? completedFuture(directory)
-        : context
-            .namespace()
+        : namespace
             .getPaths()
             .locate(directory.path().getParent(), timestamp)
             .thenCompose(
@@ -198,12 +211,11 @@ final class BacklogSampler {
           }
           return completedFuture(rename.getFileCount() < MAX_COUNT);
         };
-    Index index = context.index();
     return index
         .getDirectories()
         .isMerged(directory.getId(), index.getLatestTimestamp())
         .thenCombine(
-            context.scanSlots(directory.getId(), /* tombstones= */ false, countPage),
+            views.scanSlots(directory.getId(), /* tombstones= */ false, countPage),
             (merged, complete) -> {
               rename.setTruncated(rename.getTruncated() || merged || !complete);
               return complete;

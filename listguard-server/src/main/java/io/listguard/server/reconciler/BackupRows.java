@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
@@ -13,6 +14,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Rows;
@@ -38,60 +40,76 @@ public final class BackupRows {
   private static final List<Table> TABLES =
       List.of(Table.RELEASED_OBJECT, Table.CLAIM, Table.OWNED_OBJECT, Table.RETAINED_TOMBSTONE);
 
-  private final ReconcilerContext context;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final ObjectStore store;
+  private final ReconcilerKeys rowKeys;
+  private final RowFinder rowFinder;
+  private final StoreProbe probe;
+  private final StoreClock clock;
+  private final RetainedTombstones retainedTombstones;
 
-  BackupRows(ReconcilerContext context) {
-    this.context = context;
+  BackupRows(
+      ReconcilerConfig config,
+      Index index,
+      ObjectStore store,
+      ReconcilerKeys rowKeys,
+      RowFinder rowFinder,
+      StoreProbe probe,
+      StoreClock clock,
+      RetainedTombstones retainedTombstones) {
+    this.config = config;
+    this.index = index;
+    this.store = store;
+    this.rowKeys = rowKeys;
+    this.rowFinder = rowFinder;
+    this.probe = probe;
+    this.clock = clock;
+    this.retainedTombstones = retainedTombstones;
   }
 
   /** Takes the backup's timestamp, and returns a header with it and its dates in the store. */
   public CompletableFuture<BackupHeader.Builder> takeSnapshot() {
     var header = BackupHeader.newBuilder();
-    long marginSeconds = context.config().clockMargin().toSeconds() + 1;
-    return context
-        .store()
+    long marginSeconds = config.clockMargin().toSeconds() + 1;
+    return store
         .readClock()
         .thenAccept(before -> header.setStartEpochSecond(before.getEpochSecond() - marginSeconds))
-        .thenCompose(unused -> context.index().takeTimestamp())
+        .thenCompose(unused -> index.takeTimestamp())
         .thenAccept(header::setTimestamp)
-        .thenCompose(unused -> context.store().readClock())
+        .thenCompose(unused -> store.readClock())
         .thenAccept(after -> header.setCutoffEpochSecond(after.getEpochSecond() + marginSeconds))
         .thenCompose(
-            unused ->
-                addClaimCutoffs(
-                    header, context.config().longestRequest().toSeconds() + marginSeconds))
+            unused -> addClaimCutoffs(header, config.longestRequest().toSeconds() + marginSeconds))
         .thenApply(unused -> header);
   }
 
   private CompletableFuture<Void> addClaimCutoffs(
       BackupHeader.Builder header, long requestSeconds) {
-    return context
-        .rows()
-        .scanRows(
-            context.rowKeys().getPartitions(),
-            Table.CLAIM.newKey(),
-            rows -> {
-              for (StoredRow row : rows) {
-                long cutoff = row.parse(Claim.parser()).getDeadlineEpochSecond() + requestSeconds;
-                if (cutoff >= header.getStartEpochSecond()) {
-                  ClaimRows.parseClaims(row)
-                      .keySet()
-                      .forEach(key -> header.putCutoffsByKey(key, cutoff));
-                }
-              }
-              return completedFuture(true);
-            });
+    return rowFinder.scanRows(
+        rowKeys.getPartitions(),
+        Table.CLAIM.newKey(),
+        rows -> {
+          for (StoredRow row : rows) {
+            long cutoff = row.parse(Claim.parser()).getDeadlineEpochSecond() + requestSeconds;
+            if (cutoff >= header.getStartEpochSecond()) {
+              ClaimRows.parseClaims(row)
+                  .keySet()
+                  .forEach(key -> header.putCutoffsByKey(key, cutoff));
+            }
+          }
+          return completedFuture(true);
+        });
   }
 
   public CompletableFuture<List<String>> readMarkerKeys(long directoryId) {
-    return context
-        .rows()
+    return rowFinder
         .readMarkers(directoryId)
         .thenApply(rows -> rows.stream().map(row -> Rows.getText(row.address().key(), 1)).toList());
   }
 
   public CompletableFuture<Boolean> isPrefixLocked(String prefix) {
-    return context.rows().isPrefixLocked(prefix);
+    return rowFinder.isPrefixLocked(prefix);
   }
 
   /**
@@ -99,36 +117,32 @@ public final class BackupRows {
    * soon after its rename or delete, and later prefix locks must not prolong the wait.
    */
   public CompletableFuture<Boolean> hasEarlierPrefixLock(long cutoffSecond) {
-    long latestSecond = cutoffSecond + context.config().getRequestWindow().toSeconds();
+    long latestSecond = cutoffSecond + config.getRequestWindow().toSeconds();
     var found = new AtomicBoolean();
-    return context
-        .clock()
+    return clock
         .readTime()
         .thenCompose(
             now ->
-                context
-                    .rows()
-                    .scanRows(
-                        List.of(ReconcilerKeys.GLOBAL_PARTITION),
-                        Table.PREFIX_LOCK.newKey(),
-                        rows -> {
-                          found.set(
-                              rows.stream()
-                                  .map(
-                                      row -> row.parse(ImportTask.parser()).getRequestEpochSecond())
-                                  .anyMatch(
-                                      second ->
-                                          (second == 0 ? now.getEpochSecond() : second)
-                                              <= latestSecond));
-                          return completedFuture(!found.get());
-                        }))
+                rowFinder.scanRows(
+                    List.of(ReconcilerKeys.GLOBAL_PARTITION),
+                    Table.PREFIX_LOCK.newKey(),
+                    rows -> {
+                      found.set(
+                          rows.stream()
+                              .map(row -> row.parse(ImportTask.parser()).getRequestEpochSecond())
+                              .anyMatch(
+                                  second ->
+                                      (second == 0 ? now.getEpochSecond() : second)
+                                          <= latestSecond));
+                      return completedFuture(!found.get());
+                    }))
         .thenApply(unused -> found.get());
   }
 
   /** Reads the page of {@code request}, which has a cursor, from one partition. */
   public CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
     RowCursor cursor = request.getCursor();
-    int partitionCount = context.index().getPartitionCount();
+    int partitionCount = index.getPartitionCount();
     if (cursor.getPartition() < 0
         || cursor.getPartition() >= partitionCount
         || cursor.getTableIndex() < 0
@@ -140,8 +154,7 @@ public final class BackupRows {
     }
     KeyBuilder table = TABLES.get(cursor.getTableIndex()).newKey();
     ByteString start = table.build().concat(cursor.getStartKey());
-    return context
-        .rows()
+    return rowFinder
         .runQueries(
             cursor.getPartition(),
             List.of(RowFinder.createRangeQuery(start, table.buildPrefixEnd(), PAGE_SIZE)))
@@ -162,7 +175,7 @@ public final class BackupRows {
     if (rowCount < rows.size() || rowCount == PAGE_SIZE) {
       next.setPartition(cursor.getPartition())
           .setStartKey(RowFinder.getSuccessor(rows.get(rowCount - 1).address().key()).substring(1));
-    } else if (cursor.getPartition() + 1 < context.index().getPartitionCount()) {
+    } else if (cursor.getPartition() + 1 < index.getPartitionCount()) {
       next.setPartition(cursor.getPartition() + 1);
     } else {
       next.setTableIndex(cursor.getTableIndex() + 1);
@@ -178,18 +191,18 @@ public final class BackupRows {
     if (keys.isEmpty()) {
       return completedFuture(null);
     }
-    Transaction transaction = context.index().beginTransaction();
-    long now = context.index().getLatestTimestamp();
+    Transaction transaction = index.beginTransaction();
+    long now = index.getLatestTimestamp();
     for (RetainedKey retained : keys) {
       // A backup has no order of its rows, so each removal counts as older than any prune above it.
       long createdTimestamp =
           retained.getOnlyAtPath() ? Math.max(1, now - MAX_ROW_RESTORE_TIME.toNanos()) : now;
       RowAddress address =
           retained.getOnlyAtPath()
-              ? context.rowKeys().locateRetainedAtPath(retained.getKey())
+              ? rowKeys.locateRetainedAtPath(retained.getKey())
               : retained.getPrefix()
-                  ? context.rowKeys().locateRetainedPrefix(retained.getKey())
-                  : context.rowKeys().locateRetainedObject(retained.getKey());
+                  ? rowKeys.locateRetainedPrefix(retained.getKey())
+                  : rowKeys.locateRetainedObject(retained.getKey());
       address.put(
           transaction,
           RetainedTombstone.newBuilder()
@@ -208,16 +221,15 @@ public final class BackupRows {
    * directory.
    */
   CompletableFuture<Void> retainDeleted(List<String> ownedKeys, long cutoffSecond) {
-    return context
-        .rows()
-        .findRows(ownedKeys, context.rowKeys()::locateOwnershipRow)
+    return rowFinder
+        .findRows(ownedKeys, rowKeys::locateOwnershipRow)
         .thenCompose(
             restored ->
                 Futures.filterAll(
                     ownedKeys.stream().filter(key -> !restored.containsKey(key)).toList(),
-                    key -> context.probe().findHead(key).thenApply(Optional::isEmpty)))
+                    key -> probe.findHead(key).thenApply(Optional::isEmpty)))
         .thenCompose(
-            deleted -> context.retained().retainObjects(Maps.toMap(deleted, key -> cutoffSecond)));
+            deleted -> retainedTombstones.retainObjects(Maps.toMap(deleted, key -> cutoffSecond)));
   }
 
   private static void addRow(RowPage.Builder page, StoredRow row) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -34,12 +35,26 @@ public final class BackupSupport {
   public static final String OWNERSHIP_PREFIX = BucketOwnership.PREFIX;
   public static final String STAGING_PREFIX = StagingKeys.PREFIX;
 
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final WorkRecorder recorder;
   private final BucketTakeover takeover;
+  private final BackupRows backupRows;
 
-  BackupSupport(ReconcilerContext context, BucketOwnership ownership) {
-    this.context = context;
-    takeover = new BucketTakeover(context, ownership, new OwnershipObjects(context));
+  BackupSupport(
+      Scheduler scheduler,
+      Index index,
+      ReconcilerKeys rowKeys,
+      WorkRecorder recorder,
+      BucketTakeover takeover,
+      BackupRows backupRows) {
+    this.scheduler = scheduler;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.recorder = recorder;
+    this.takeover = takeover;
+    this.backupRows = backupRows;
   }
 
   /** Returns whether a client or a reconciler wrote the object, and not another producer. */
@@ -49,7 +64,7 @@ public final class BackupSupport {
   }
 
   public BackupRows getRows() {
-    return new BackupRows(context);
+    return backupRows;
   }
 
   public CompletableFuture<Takeover> beginRestore(String backupId) {
@@ -81,7 +96,6 @@ public final class BackupSupport {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT, "slots must have valid names and at most one directory");
     }
-    Index index = context.index();
     return takeover
         .requireUnfinishedRestore()
         .thenCompose(unused -> index.takeTimestamp())
@@ -90,13 +104,12 @@ public final class BackupSupport {
             read ->
                 index
                     .allocateNumbers((int) directoryCount)
-                    .thenComposeAsync(
-                        number -> commitPage(page, read, number), context.scheduler()));
+                    .thenComposeAsync(number -> commitPage(page, read, number), scheduler));
   }
 
   private CompletableFuture<Long> commitPage(
       RestoredPage page, DirectoryRead current, long directoryNumber) {
-    Transaction transaction = context.index().beginTransaction();
+    Transaction transaction = index.beginTransaction();
     Map<String, BackupSlot> slots = Maps.uniqueIndex(page.getSlotsList(), BackupSlot::getName);
     long subdirectoryId = 0;
     for (NamedSlot existing : current.slots()) {
@@ -118,15 +131,15 @@ public final class BackupSupport {
       if (entry.hasDirectory()) {
         subdirectoryId = entry.getDirectory().getDirectoryId();
       } else if (!entry.getFile().getObjectKey().equals(page.getPrefix() + key.name())) {
-        context.recorder().addSlotTask(transaction, key, Duration.ZERO);
+        recorder.addSlotTask(transaction, key, Duration.ZERO);
       }
     }
     page.getMarkerEtagsByKeyMap()
         .forEach(
             (key, etag) ->
-                DirectoryMarkerReconciler.adoptMarker(
+                MarkerRows.adoptMarker(
                     transaction,
-                    context.rowKeys(),
+                    rowKeys,
                     page.getDirectoryId(),
                     key,
                     Marker.newBuilder().setEtag(etag)));
@@ -154,16 +167,14 @@ public final class BackupSupport {
       transaction.putTombstone(key, Rows.parse(Removal.parser(), slot.getRemoval()));
       return restored;
     } else if (!restored.getFile().getObjectKey().isEmpty()) {
-      context.recorder().recordChange(transaction, new NamespaceChange.Adopted(key, restored));
+      recorder.recordChange(transaction, new NamespaceChange.Adopted(key, restored));
     }
     transaction.putEntry(key, entry.build());
     return entry.build();
   }
 
   private void queueMarkerTask(Transaction transaction, long directoryId) {
-    context
-        .recorder()
-        .addSlotTask(
-            transaction, new SlotKey(directoryId, ReconcilerKeys.MARKER_NAME), Duration.ZERO);
+    recorder.addSlotTask(
+        transaction, new SlotKey(directoryId, ReconcilerKeys.MARKER_NAME), Duration.ZERO);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
@@ -13,6 +14,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.reconciler.OwnershipObjects.Listing;
@@ -61,7 +63,11 @@ final class BucketOwnership {
   /** The terms in one version of this cluster's object, which every reader of the store sees. */
   private record SettledTerms(String etag, Optional<OwnershipTerms> terms) {}
 
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final RowFinder rowFinder;
+  private final ReconcilerMonitor monitor;
   private final OwnershipObjects objects;
   private final RowAddress confirmation;
   private final OwnershipTerms ownTerms;
@@ -74,14 +80,24 @@ final class BucketOwnership {
   private volatile @Nullable Listing lastWithoutOwner;
   private CompletableFuture<Listing> sharedVerification = completedFuture(null);
 
-  BucketOwnership(ReconcilerContext context) {
-    this.context = context;
-    objects = new OwnershipObjects(context);
+  BucketOwnership(
+      Scheduler scheduler,
+      ReconcilerConfig config,
+      Index index,
+      RowFinder rowFinder,
+      ReconcilerMonitor monitor,
+      OwnershipObjects objects) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.index = index;
+    this.rowFinder = rowFinder;
+    this.monitor = monitor;
+    this.objects = objects;
     ownTerms = objects.getOwnTerms();
     confirmation =
         new RowAddress(
             ReconcilerKeys.GLOBAL_PARTITION,
-            Table.BUCKET_OWNER.newKey().add(context.config().incarnation()).build());
+            Table.BUCKET_OWNER.newKey().add(config.incarnation()).build());
   }
 
   boolean isConfirmed() {
@@ -105,7 +121,7 @@ final class BucketOwnership {
   }
 
   private Duration getAge(Listing listing) {
-    return Duration.ofNanos(context.scheduler().nanoTime() - listing.startNanos());
+    return Duration.ofNanos(scheduler.nanoTime() - listing.startNanos());
   }
 
   /**
@@ -153,8 +169,7 @@ final class BucketOwnership {
     return isValid(verification)
         ? completedFuture(null)
         : joinVerification()
-            .thenComposeAsync(
-                unused -> requireNoConflict(), context.scheduler().getCallerExecutor());
+            .thenComposeAsync(unused -> requireNoConflict(), scheduler.getCallerExecutor());
   }
 
   private synchronized CompletableFuture<Listing> joinVerification() {
@@ -220,7 +235,7 @@ final class BucketOwnership {
     if (confirmationRow.value().equals(REPLACED)) {
       throw refusal;
     }
-    Transaction transaction = context.index().beginBackgroundTransaction();
+    Transaction transaction = index.beginBackgroundTransaction();
     new StoredRow(confirmation, REPLACED).put(transaction);
     return transaction.commit().thenCompose(unused -> CompletableFuture.failedFuture(refusal));
   }
@@ -243,13 +258,13 @@ final class BucketOwnership {
             .thenAccept(terms -> settledTerms = new SettledTerms(unread.get().etag(), terms)),
         ObjectStoreException.class,
         failure -> {
-          context.monitor().reportFailure(failure);
+          monitor.reportFailure(failure);
           return completedFuture(null);
         });
   }
 
   private Duration getListingDelay() {
-    return context.config().lagBound().plus(context.config().clockMargin());
+    return config.lagBound().plus(config.clockMargin());
   }
 
   /** Until the recorded terms are known, a verification lasts only until the next one is due. */
@@ -259,7 +274,7 @@ final class BucketOwnership {
     return Comparators.min(
         own,
         known == null
-            ? objects.getCheckInterval().plus(context.config().getRequestWindow())
+            ? objects.getCheckInterval().plus(config.getRequestWindow())
             : Duration.ofMillis(known.terms().orElse(ownTerms).getLifetimeMillis()));
   }
 
@@ -300,8 +315,7 @@ final class BucketOwnership {
 
   /** During a takeover, one listing can show neither object. A later one shows the new owner's. */
   private CompletableFuture<Void> rewriteObject(Listing first) {
-    return context
-        .scheduler()
+    return scheduler
         .sleep(getListingDelay())
         .thenCompose(unused -> verifyOwnership())
         .thenCompose(
@@ -323,7 +337,7 @@ final class BucketOwnership {
     requireIndexNotLost(listing, rows);
     requireNoOtherOwner(listing);
     Duration rewriteTime =
-        objects.getCheckInterval().plus(context.config().getVisibilityDelay().multipliedBy(2));
+        objects.getCheckInterval().plus(config.getVisibilityDelay().multipliedBy(2));
     if (listing.own().isEmpty() && isWithin(lastWithOtherOwner, rewriteTime)) {
       throw recordConflict(
           ErrorCode.PRECONDITION_FAILED,
@@ -336,7 +350,7 @@ final class BucketOwnership {
         .thenCompose(
             rows -> rows.containsKey(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
         .thenCompose(unused -> objects.putOwnObject(ownTerms, listing))
-        .thenCompose(unused -> context.scheduler().sleep(getListingDelay()))
+        .thenCompose(unused -> scheduler.sleep(getListingDelay()))
         .thenCompose(unused -> objects.listObjects())
         .thenAccept(this::requireNoOtherOwner)
         .thenCompose(unused -> beginInsert(confirmation).commit())
@@ -345,11 +359,11 @@ final class BucketOwnership {
 
   /** A restore inserts the first two rows at once, so they are read in this order. */
   CompletableFuture<Map<RowAddress, StoredRow>> readRows() {
-    return context.rows().findRows(List.of(INTENT, RESTORE, confirmation), Function.identity());
+    return rowFinder.findRows(List.of(INTENT, RESTORE, confirmation), Function.identity());
   }
 
   private Transaction beginInsert(RowAddress row) {
-    Transaction transaction = context.index().beginBackgroundTransaction();
+    Transaction transaction = index.beginBackgroundTransaction();
     row.requireAbsent(transaction);
     row.putEmpty(transaction);
     return transaction;

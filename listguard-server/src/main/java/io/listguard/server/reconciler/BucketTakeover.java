@@ -5,12 +5,14 @@ import static io.listguard.server.reconciler.BucketOwnership.RESTORE;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.protocol.wire.Takeover;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.reconciler.OwnershipObjects.Listing;
 import java.util.Map;
@@ -23,7 +25,11 @@ import java.util.concurrent.CompletableFuture;
  * cluster's object. So a repeated restore, and one into yet another cluster, wait as long.
  */
 record BucketTakeover(
-    ReconcilerContext context, BucketOwnership ownership, OwnershipObjects objects) {
+    ReconcilerConfig config,
+    Index index,
+    ObjectStore store,
+    BucketOwnership ownership,
+    OwnershipObjects objects) {
   /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
   CompletableFuture<Takeover> beginRestore(String backupId) {
     return objects
@@ -60,7 +66,7 @@ record BucketTakeover(
         .thenCompose(
             listed -> {
               OwnershipTerms terms = listed.stream().reduce(recorded, OwnershipObjects::mergeTerms);
-              Transaction transaction = context.index().beginBackgroundTransaction();
+              Transaction transaction = index.beginBackgroundTransaction();
               transaction.requireRow(
                   INTENT.partition(), INTENT.key(), intent == null ? null : intent.value());
               transaction.requireRow(
@@ -92,15 +98,14 @@ record BucketTakeover(
         .putOwnObject(OwnershipObjects.mergeTerms(previous, objects.getOwnTerms()), listing)
         .thenCompose(
             unused ->
-                Futures.runAll(
-                    listing.others(), owner -> context.store().deleteObject(owner.key(), null)))
+                Futures.runAll(listing.others(), owner -> store.deleteObject(owner.key(), null)))
         .thenApply(
             unused ->
                 Takeover.newBuilder()
                     .setOwnershipKey(objects.getOwnKey())
                     .setDelayMillis(previous.getLifetimeMillis() + marginMillis)
                     .setUnboundedCompletions(previous.getUnboundedCompletions())
-                    .setSettleMillis(context.config().getVisibilityDelay().toMillis())
+                    .setSettleMillis(config.getVisibilityDelay().toMillis())
                     .build());
   }
 
@@ -118,7 +123,7 @@ record BucketTakeover(
 
   /** The cluster then acquires the ownership as a new one does. */
   CompletableFuture<Long> finishRestore() {
-    Transaction transaction = context.index().beginTransaction();
+    Transaction transaction = index.beginTransaction();
     RESTORE.delete(transaction);
     return transaction.commit();
   }

@@ -65,6 +65,14 @@ final class ChangeBatch {
     add(row.address().partition(), change);
   }
 
+  /** Deletes the {@code row} of a task together with {@code change}, unless the row has changed. */
+  static CompletableFuture<Void> finishTask(
+      Index index, StoredRow row, Consumer<Transaction> change) {
+    var changes = new ChangeBatch(index, change);
+    changes.deleteRow(row);
+    return changes.commit();
+  }
+
   void deleteRow(StoredRow row) {
     add(row, row::delete);
   }

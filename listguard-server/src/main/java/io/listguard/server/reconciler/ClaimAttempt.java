@@ -2,7 +2,6 @@ package io.listguard.server.reconciler;
 
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.coordinator.Transaction;
-import io.listguard.server.index.proto.Slot;
 import io.listguard.server.reconciler.proto.Claim;
 import java.util.function.Consumer;
 
@@ -15,30 +14,5 @@ import java.util.function.Consumer;
 record ClaimAttempt(String key, Claim claim, FileEntry source, Consumer<Transaction> change) {
   ClaimAttempt withClaim(Claim.Builder replacement) {
     return new ClaimAttempt(key, replacement.build(), source, change);
-  }
-
-  /** Returns the first attempt to write a file, or a marker, at an unowned {@code key}. */
-  static ClaimAttempt createWrite(
-      ReconcilerContext context,
-      DirectoryView view,
-      String name,
-      String key,
-      Consumer<Transaction> change) {
-    Slot slot = view.getSlot(name);
-    var write =
-        Claim.Write.newBuilder()
-            .setDirectoryId(view.directory().getId())
-            .setName(name)
-            .setSlotVersion(slot.getVersion());
-    RowAddress owned = context.rowKeys().locateOwnershipRow(key);
-    return new ClaimAttempt(
-        key,
-        Claim.newBuilder()
-            .setId(
-                CopyOrigin.ofFile(slot.getEntry()).createClaimId(context.scheduler().getRandom()))
-            .setWrite(write)
-            .build(),
-        slot.getEntry().getFile(),
-        change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
   }
 }

@@ -8,10 +8,13 @@ import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.reconciler.proto.Claim;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -49,16 +52,56 @@ final class ClaimSender {
   /** Committed attempts, and the row of their claims. */
   private record ClaimedBatch(StoredRow row, List<ClaimAttempt> attempts) {}
 
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final WorkRecorder recorder;
+  private final StoreClock clock;
+  private final ReconcilerMonitor monitor;
   private final ConcurrencyLimiter limiter;
   private final ObjectWriter writer;
   private final Duration requestWindow;
 
-  ClaimSender(ReconcilerContext context, ObjectWriter writer) {
-    this.context = context;
-    this.limiter = new ConcurrencyLimiter(context.scheduler(), context.config().maxStoreRequests());
+  ClaimSender(
+      Scheduler scheduler,
+      ReconcilerConfig config,
+      Index index,
+      ReconcilerKeys rowKeys,
+      WorkRecorder recorder,
+      StoreClock clock,
+      ReconcilerMonitor monitor,
+      ObjectWriter writer) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.recorder = recorder;
+    this.clock = clock;
+    this.monitor = monitor;
+    this.limiter = new ConcurrencyLimiter(scheduler, config.maxStoreRequests());
     this.writer = writer;
-    this.requestWindow = context.config().getRequestWindow();
+    this.requestWindow = config.getRequestWindow();
+  }
+
+  /** Returns the first attempt to write a file, or a marker, at an unowned {@code key}. */
+  ClaimAttempt createWrite(
+      DirectoryView view, String name, String key, Consumer<Transaction> change) {
+    Slot slot = view.getSlot(name);
+    var write =
+        Claim.Write.newBuilder()
+            .setDirectoryId(view.directory().getId())
+            .setName(name)
+            .setSlotVersion(slot.getVersion());
+    RowAddress owned = rowKeys.locateOwnershipRow(key);
+    return new ClaimAttempt(
+        key,
+        Claim.newBuilder()
+            .setId(CopyOrigin.ofFile(slot.getEntry()).createClaimId(scheduler.getRandom()))
+            .setWrite(write)
+            .build(),
+        slot.getEntry().getFile(),
+        change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
   }
 
   /**
@@ -71,7 +114,7 @@ final class ClaimSender {
    */
   CompletableFuture<List<ClaimAttempt>> startAttempts(
       List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
-    int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, context.config().maxStoreRequests());
+    int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, config.maxStoreRequests());
     List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
     Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
         .forEach(
@@ -110,9 +153,9 @@ final class ClaimSender {
 
     List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
     int permitCount = splitIntoSequences(attempts).size();
-    var claims = new ChangeBatch(context.index(), precondition);
+    var claims = new ChangeBatch(index, precondition);
     var claimed = new CompletableFuture<List<ClaimedBatch>>();
-    var results = new ChangeBatch(context.index());
+    var results = new ChangeBatch(index);
     Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
         batch ->
             sendAttempts(batch.attempts())
@@ -123,11 +166,10 @@ final class ClaimSender {
                 permitCount,
                 () -> {
                   Futures.forward(
-                      Futures.call(context.clock()::readTime)
+                      Futures.call(clock::readTime)
                           .thenCompose(
                               now ->
-                                  context.scheduler().nanoTime() - observedNanos
-                                          > requestWindow.toNanos()
+                                  scheduler.nanoTime() - observedNanos > requestWindow.toNanos()
                                       ? CompletableFuture.completedFuture(List.<ClaimedBatch>of())
                                       : claims.commitTogether(
                                           groups,
@@ -135,10 +177,10 @@ final class ClaimSender {
                                               writeClaims(transaction, part, now))),
                       claimed);
                   return claimed.thenComposeAsync(
-                      batches -> Futures.runAll(batches, sendRequests), context.scheduler());
+                      batches -> Futures.runAll(batches, sendRequests), scheduler);
                 })
             .thenCompose(unused -> results.commit())
-            .exceptionally(context.monitor()::reportFailure));
+            .exceptionally(monitor::reportFailure));
     return claimed;
   }
 
@@ -147,8 +189,7 @@ final class ClaimSender {
     List<ClaimAttempt> planned = groups.stream().flatMap(List::stream).toList();
     Duration window = Collections.max(Lists.transform(planned, this::getWindow));
     long deadline = now.plus(window).getEpochSecond();
-    long dueTimestamp =
-        context.recorder().getDueTimestamp(window.plus(context.config().getVisibilityDelay()));
+    long dueTimestamp = recorder.getDueTimestamp(window.plus(config.getVisibilityDelay()));
     List<ClaimAttempt> attempts =
         planned.stream()
             .map(
@@ -173,14 +214,14 @@ final class ClaimSender {
 
   private StoredRow createRow(List<ClaimAttempt> attempts) {
     return ClaimRows.createRow(
-        context.rowKeys(),
+        rowKeys,
         Maps.transformValues(Maps.uniqueIndex(attempts, ClaimAttempt::key), ClaimAttempt::claim));
   }
 
   private void recordResults(StoredRow row, List<ClaimAttempt> sent, ChangeBatch results) {
     ClaimAttempt last = sent.get(sent.size() - 1);
     if (last.claim().getAcknowledged()) {
-      context.monitor().reportStoreChange(last.key(), last.claim().hasWrite());
+      monitor.reportStoreChange(last.key(), last.claim().hasWrite());
     }
     StoredRow updated = createRow(sent);
     if (!updated.equals(row)) {
@@ -198,8 +239,7 @@ final class ClaimSender {
     int length =
         Math.max(
             MAX_SEQUENCE_LENGTH,
-            IntMath.divide(
-                attempts.size(), context.config().maxStoreRequests(), RoundingMode.CEILING));
+            IntMath.divide(attempts.size(), config.maxStoreRequests(), RoundingMode.CEILING));
     return ChangeBatch.partitionByWeight(
         attempts,
         attempt -> attempt.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : length,
@@ -243,7 +283,7 @@ final class ClaimSender {
 
   /** The claim is renewed in any case. A first attempt may just have met a lagging source. */
   private ClaimAttempt recordFailure(ClaimAttempt attempt, Throwable failure) {
-    context.monitor().countEvent(ReconcilerMonitor.Event.FAILED_REQUEST);
+    monitor.countEvent(ReconcilerMonitor.Event.FAILED_REQUEST);
     boolean temporary =
         failure instanceof OccupiedKeyException
             || (failure instanceof ObjectStoreException e

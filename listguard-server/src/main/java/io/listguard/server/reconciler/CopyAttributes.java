@@ -10,6 +10,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreView;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -76,7 +77,7 @@ record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
   }
 
   private static void checkSource(FileEntry file, ObjectHead head) {
-    String expectedEtag = WorkRecorder.getObjectEtag(file);
+    String expectedEtag = StoreView.getObjectEtag(file);
     if (!head.summary().etag().equals(expectedEtag)) {
       throw new ObjectStoreException(
           Kind.PRECONDITION_FAILED,

@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.server.index.coordinator.Transaction;
@@ -21,7 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
  * copy is deleted only after its write claim has ended, since a store past its lag bound could show
  * it afterwards and cause a switch.
  */
-record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
+record CopyChecker(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    WorkRecorder recorder,
+    StoreProbe probe,
+    ObjectWriter writer) {
   /** The next copy will probably lose the same attribute, so it is not tried soon. */
   private static final int RETRY_DELAY_LAG_BOUNDS = 40;
 
@@ -51,13 +57,12 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
                     .thenAccept(
                         found ->
                             found.ifPresent(rejection -> rejections.put(copy.key(), rejection))))
-        .thenApplyAsync(unused -> rejections, context.scheduler());
+        .thenApplyAsync(unused -> rejections, scheduler);
   }
 
   private CompletableFuture<Optional<Rejection>> checkCopy(ClaimAttempt copy) {
     return Futures.recover(
-        context
-            .probe()
+        probe
             .limiter()
             .run(() -> writer.findLostAttributes(copy))
             .thenCompose(
@@ -82,11 +87,10 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
     if (!StagingKeys.isNaturalKey(sourceKey)) {
       return completedFuture(false);
     }
-    return context
-        .probe()
+    return probe
         .findHead(sourceKey)
         .thenCombine(
-            context.probe().findHead(copy.key()),
+            probe.findHead(copy.key()),
             (source, written) ->
                 source.isPresent()
                     && written.isPresent()
@@ -94,7 +98,7 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
                         .get()
                         .summary()
                         .lastModified()
-                        .plus(context.config().lagBound())
+                        .plus(config.lagBound())
                         .isAfter(written.get().summary().lastModified()));
   }
 
@@ -125,8 +129,8 @@ record CopyChecker(ReconcilerContext context, ObjectWriter writer) {
     if (!name.equals(ReconcilerKeys.MARKER_NAME)) {
       view.requireUnchanged(transaction, name);
     }
-    Duration delay = context.config().lagBound().multipliedBy(RETRY_DELAY_LAG_BOUNDS);
+    Duration delay = config.lagBound().multipliedBy(RETRY_DELAY_LAG_BOUNDS);
     ReconcilerKeys.locateSlotTask(transaction, view.getSlotKey(name))
-        .put(transaction, context.recorder().createSlotTask(delay).setProblem(problem).build());
+        .put(transaction, recorder.createSlotTask(delay).setProblem(problem).build());
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreView;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -27,7 +28,7 @@ public record CopyOrigin(long hash) {
                     Hashing.murmur3_128()
                         .newHasher()
                         .putString(
-                            file.getObjectKey() + "\0" + WorkRecorder.getObjectEtag(file), UTF_8)
+                            file.getObjectKey() + "\0" + StoreView.getObjectEtag(file), UTF_8)
                         .putLong(
                             file.getObjectKey().isEmpty() ? entry.getModificationTimeMillis() : 0)
                         .hash()

@@ -9,6 +9,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
@@ -37,7 +38,14 @@ import org.jspecify.annotations.Nullable;
  * can deceive both listings, so an entry never changes to an older object, and an entry whose
  * object the reconciler wrote is reported instead of removed.
  */
-record DirectChanges(ReconcilerContext context) {
+record DirectChanges(
+    ReconcilerConfig config,
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    StoreProbe probe,
+    ReconcilerMonitor monitor,
+    StoreFilter filter) {
   /**
    * Makes the first check for a {@code page} of entries, and queues the second. Skips the entries
    * that the scan, or a concurrent operation, wrote after {@code scanStartTimestamp}.
@@ -52,18 +60,17 @@ record DirectChanges(ReconcilerContext context) {
         files.put(key, named);
       }
     }
-    return context
-        .probe()
+    return probe
         .observeKeys(view.prefix(), files.keySet())
         .thenCompose(
             observation -> {
-              var changes = new ChangeBatch(context.index());
+              var changes = new ChangeBatch(index);
               files.forEach(
                   (key, named) -> {
                     if (!matchesEntry(observation.objects().get(key), named.getSlot())) {
                       SlotTask task = createSuspectTask(named.getSlot());
                       changes.add(
-                          context.rowKeys().getPartition(key),
+                          rowKeys.getPartition(key),
                           transaction ->
                               ReconcilerKeys.locateSlotTask(
                                       transaction, view.getSlotKey(named.getName()))
@@ -75,23 +82,21 @@ record DirectChanges(ReconcilerContext context) {
   }
 
   private SlotTask createSuspectTask(Slot slot) {
-    return context
-        .recorder()
-        .createSlotTask(context.config().getVisibilityDelay())
+    return recorder
+        .createSlotTask(config.getVisibilityDelay())
         .setSuspectVersion(slot.getVersion())
         .build();
   }
 
   static boolean matchesEntry(@Nullable ObjectSummary object, Slot slot) {
     return object != null
-        && object.etag().equals(WorkRecorder.getObjectEtag(slot.getEntry().getFile()));
+        && object.etag().equals(StoreView.getObjectEtag(slot.getEntry().getFile()));
   }
 
   /** Makes the second check, or the first for a task that is not marked as a suspect's. */
   CompletableFuture<Void> checkSuspects(
       DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
-    return context
-        .probe()
+    return probe
         .observeKeys(
             view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
         .thenCompose(
@@ -109,8 +114,7 @@ record DirectChanges(ReconcilerContext context) {
                 }
               }
               // A replacement may have been deleted while the file had another path.
-              return context
-                  .filter()
+              return filter
                   .filterObjects(replacements, StoreRecords.NO_CUTOFF, /* since= */ 0)
                   .thenApply(visible -> Maps.uniqueIndex(visible, ObjectSummary::key))
                   .thenAccept(
@@ -137,13 +141,11 @@ record DirectChanges(ReconcilerContext context) {
     } else if (slot.getVersion() != suspect.task().getSuspectVersion()) {
       changes.replaceRow(suspect.row(), createSuspectTask(slot));
     } else if (object != null && predatesEntry(object, slot)) {
-      context
-          .monitor()
-          .reportLagViolation("the store shows an old version of '" + object.key() + "'");
+      monitor.reportLagViolation("the store shows an old version of '" + object.key() + "'");
       changes.deleteRow(suspect.row());
     } else if (object == null && copied) {
       suspect.reportProblem(
-          context, changes, Problems.describeMissingObject(view.prefix() + suspect.name()));
+          recorder, changes, Problems.describeMissingObject(view.prefix() + suspect.name()));
     } else {
       changes.add(
           suspect.row(),
@@ -177,8 +179,7 @@ record DirectChanges(ReconcilerContext context) {
                 .asMap()
                 .entrySet(),
             siblings ->
-                context
-                    .probe()
+                probe
                     .observeKeys(
                         siblings.getKey(), siblings.getValue().stream().map(getSourceKey).toList())
                     .thenAccept(
@@ -232,10 +233,10 @@ record DirectChanges(ReconcilerContext context) {
         // A tombstone would hide the object from later imports if the store showed it again.
         transaction.clearSlot(slot);
       }
-      context.rowKeys().locateOwnershipRow(file.getObjectKey()).delete(transaction);
+      rowKeys.locateOwnershipRow(file.getObjectKey()).delete(transaction);
     }
     if (object == null || renamed) {
-      context.recorder().addSlotTask(transaction, slot, Duration.ZERO);
+      recorder.addSlotTask(transaction, slot, Duration.ZERO);
     }
   }
 }

@@ -5,18 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
-import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.reconciler.proto.Claim;
 import io.listguard.server.reconciler.proto.Marker;
-import io.listguard.server.reconciler.proto.ReleasedVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,67 +31,39 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryMarkerReconciler {
   private static final int MAX_CHECKED_DIRECTORIES = 10_000;
 
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final ReconcilerConfig config;
+  private final NamespaceService namespace;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final WorkRecorder recorder;
+  private final RowFinder rowFinder;
+  private final StoreProbe probe;
   private final ClaimSender sender;
 
   /** The timestamp of each directory's last check, which covered every earlier change of a slot. */
   private final Cache<Long, Long> checkTimestamps =
       Caffeine.newBuilder().maximumSize(MAX_CHECKED_DIRECTORIES).executor(Runnable::run).build();
 
-  DirectoryMarkerReconciler(ReconcilerContext context, ClaimSender sender) {
-    this.context = context;
-    this.sender = sender;
-  }
-
-  /** Returns the keys at which a directory with {@code prefix} can have a marker. */
-  static List<String> getMarkerKeys(String prefix) {
-    return prefix.isEmpty()
-        ? List.of()
-        : List.of(
-            prefix, prefix.substring(0, prefix.length() - 1) + DirectoryMarkers.LEGACY_SUFFIX);
-  }
-
-  static void adoptMarker(
-      Transaction transaction,
+  DirectoryMarkerReconciler(
+      Scheduler scheduler,
+      ReconcilerConfig config,
+      NamespaceService namespace,
+      Index index,
       ReconcilerKeys rowKeys,
-      long directoryId,
-      String key,
-      Marker.Builder marker) {
-    rowKeys.locateOwnershipRow(key).putEmpty(transaction);
-    ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
-  }
-
-  /** Also releases any other version that is dated before {@code anyBeforeSecond}. */
-  static void releaseMarker(
-      Transaction transaction, WorkRecorder recorder, StoredRow marker, long anyBeforeSecond) {
-    marker.delete(transaction);
-    String key = getObjectKey(marker);
-    Marker value = marker.parse(Marker.parser());
-    recorder.releaseObjects(
-        transaction,
-        marker.address().partition(),
-        Map.of(key, value.getEtag()),
-        Map.of(
-            key,
-            ReleasedVersions.newBuilder()
-                .setEpochSecond(value.getEpochSecond())
-                .setAnyBeforeEpochSecond(anyBeforeSecond)
-                .build()));
-  }
-
-  /** Returns {@code marker} as the source of a copy. */
-  static FileEntry toSource(StoredRow marker) {
-    Marker value = marker.parse(Marker.parser());
-    return FileEntry.newBuilder()
-        .setObjectKey(getObjectKey(marker))
-        .setEtag(value.getEtag())
-        .setObjectEtag(value.getEtag())
-        .setLength(value.getLength())
-        .build();
-  }
-
-  static String getObjectKey(StoredRow marker) {
-    return Rows.getText(marker.address().key(), 1);
+      WorkRecorder recorder,
+      RowFinder rowFinder,
+      StoreProbe probe,
+      ClaimSender sender) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.namespace = namespace;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.recorder = recorder;
+    this.rowFinder = rowFinder;
+    this.probe = probe;
+    this.sender = sender;
   }
 
   /** Runs the directory's marker {@code task}. Without one, it queues one if any work is needed. */
@@ -106,8 +78,7 @@ final class DirectoryMarkerReconciler {
       return completedFuture(null);
     }
     CompletableFuture<Void> reconciled =
-        context
-            .rows()
+        rowFinder
             .readMarkers(directoryId)
             .thenCompose(
                 markers ->
@@ -135,7 +106,7 @@ final class DirectoryMarkerReconciler {
     if (view.prefix().isEmpty() || view.slots().values().stream().anyMatch(Slot::hasEntry)) {
       return completedFuture(false);
     }
-    return context.namespace().getOverlay().isEmpty(view.directory(), view.timestamp());
+    return namespace.getOverlay().isEmpty(view.directory(), view.timestamp());
   }
 
   /** Returns the markers that a rename left behind and that have content or attributes. */
@@ -145,14 +116,14 @@ final class DirectoryMarkerReconciler {
         markers,
         row -> {
           Marker marker = row.parse(Marker.parser());
-          if (!marker.getAdopted() || getMarkerKeys(view.prefix()).contains(getObjectKey(row))) {
+          if (!marker.getAdopted()
+              || MarkerRows.getMarkerKeys(view.prefix()).contains(MarkerRows.getObjectKey(row))) {
             return completedFuture(false);
           }
           return marker.getLength() > 0
               ? completedFuture(true)
-              : context
-                  .probe()
-                  .findHead(getObjectKey(row))
+              : probe
+                  .findHead(MarkerRows.getObjectKey(row))
                   .thenApply(
                       found ->
                           found
@@ -183,16 +154,15 @@ final class DirectoryMarkerReconciler {
     if (task == null) {
       return queueTask(view, List.of());
     }
-    String sourceKey = getObjectKey(source);
+    String sourceKey = MarkerRows.getObjectKey(source);
     String markerKey =
-        getMarkerKeys(view.prefix())
+        MarkerRows.getMarkerKeys(view.prefix())
             .get(sourceKey.endsWith(DirectoryMarkers.LEGACY_SUFFIX) ? 1 : 0);
-    long observedNanos = context.scheduler().nanoTime();
+    long observedNanos = scheduler.nanoTime();
     return isAvailable(markerKey)
         .thenCompose(
             available ->
-                context
-                    .probe()
+                probe
                     .findObject(markerKey)
                     .thenCompose(
                         existing -> {
@@ -207,20 +177,22 @@ final class DirectoryMarkerReconciler {
                                 task,
                                 source,
                                 observedNanos,
-                                new StagingKeys(context.config().incarnation())
+                                new StagingKeys(config.incarnation())
                                     .createUnleasedKey(
                                         CopyOrigin.ofFile(
-                                            Entry.newBuilder().setFile(toSource(source)).build()),
-                                        context.scheduler().getRandom()));
+                                            Entry.newBuilder()
+                                                .setFile(MarkerRows.toSource(source))
+                                                .build()),
+                                        scheduler.getRandom()));
                           }
-                          var changes = new ChangeBatch(context.index());
+                          var changes = new ChangeBatch(index);
                           // An import may have adopted the foreign marker, which then stays.
                           if (available
                               || markers.stream()
-                                  .map(DirectoryMarkerReconciler::getObjectKey)
+                                  .map(MarkerRows::getObjectKey)
                                   .anyMatch(markerKey::equals)) {
                             task.reportProblem(
-                                context,
+                                recorder,
                                 changes,
                                 StoreProbe.isWithinKeyLimit(markerKey)
                                     ? Problems.describeForeignObject(markerKey)
@@ -233,11 +205,10 @@ final class DirectoryMarkerReconciler {
   private CompletableFuture<Void> startMarkerCopy(
       DirectoryView view, PendingSlot task, StoredRow source, long observedNanos, String key) {
     ClaimAttempt write =
-        ClaimAttempt.createWrite(
-            context, view, ReconcilerKeys.MARKER_NAME, key, task.row()::delete);
+        sender.createWrite(view, ReconcilerKeys.MARKER_NAME, key, task.row()::delete);
     Claim.Builder claim = write.claim().toBuilder();
-    claim.getWriteBuilder().setSourceMarkerKey(getObjectKey(source));
-    var attempt = new ClaimAttempt(key, claim.build(), toSource(source), write.change());
+    claim.getWriteBuilder().setSourceMarkerKey(MarkerRows.getObjectKey(source));
+    var attempt = new ClaimAttempt(key, claim.build(), MarkerRows.toSource(source), write.change());
     return sender
         .startAttempts(List.of(List.of(attempt)), observedNanos, view::requireUnmoved)
         .thenRun(() -> {});
@@ -249,7 +220,8 @@ final class DirectoryMarkerReconciler {
         markers.stream()
             .filter(
                 marker ->
-                    !getMarkerKeys(view.prefix()).contains(getObjectKey(marker))
+                    !MarkerRows.getMarkerKeys(view.prefix())
+                            .contains(MarkerRows.getObjectKey(marker))
                         || !(needed || marker.parse(Marker.parser()).getAdopted()))
             .toList();
     boolean missing = needed && obsolete.size() == markers.size();
@@ -260,7 +232,7 @@ final class DirectoryMarkerReconciler {
     if (task == null) {
       return completedFuture(null);
     }
-    var changes = new ChangeBatch(context.index());
+    var changes = new ChangeBatch(index);
     if (!missing) {
       changes.deleteRow(task.row());
       return changes.commit();
@@ -275,12 +247,11 @@ final class DirectoryMarkerReconciler {
   }
 
   private CompletableFuture<Void> queueTask(DirectoryView view, List<StoredRow> obsoleteMarkers) {
-    Transaction transaction = context.index().beginBackgroundTransaction();
+    Transaction transaction = index.beginBackgroundTransaction();
     obsoleteMarkers.forEach(
-        marker -> releaseMarker(transaction, context.recorder(), marker, /* anyBeforeSecond= */ 0));
-    context
-        .recorder()
-        .addSlotTask(transaction, view.getSlotKey(ReconcilerKeys.MARKER_NAME), Duration.ZERO);
+        marker ->
+            MarkerRows.releaseMarker(transaction, recorder, marker, /* anyBeforeSecond= */ 0));
+    recorder.addSlotTask(transaction, view.getSlotKey(ReconcilerKeys.MARKER_NAME), Duration.ZERO);
     return transaction.commit().thenRun(() -> {});
   }
 
@@ -289,17 +260,16 @@ final class DirectoryMarkerReconciler {
       DirectoryView view, PendingSlot task, ChangeBatch changes) {
     String key = view.prefix();
     if (!StoreProbe.isWithinKeyLimit(key)) {
-      task.reportProblem(context, changes, Problems.describeLongKey(key));
+      task.reportProblem(recorder, changes, Problems.describeLongKey(key));
       return completedFuture(true);
     }
-    long observedNanos = context.scheduler().nanoTime();
+    long observedNanos = scheduler.nanoTime();
     return isAvailable(key)
         .thenCompose(
             available ->
                 !available
                     ? completedFuture(false)
-                    : context
-                        .probe()
+                    : probe
                         .findObject(key)
                         .thenCompose(
                             existing -> {
@@ -309,12 +279,8 @@ final class DirectoryMarkerReconciler {
                                 return completedFuture(true);
                               }
                               ClaimAttempt attempt =
-                                  ClaimAttempt.createWrite(
-                                      context,
-                                      view,
-                                      ReconcilerKeys.MARKER_NAME,
-                                      key,
-                                      task.row()::delete);
+                                  sender.createWrite(
+                                      view, ReconcilerKeys.MARKER_NAME, key, task.row()::delete);
                               return sender
                                   .startAttempts(
                                       List.of(List.of(attempt)),
@@ -325,16 +291,14 @@ final class DirectoryMarkerReconciler {
   }
 
   private CompletableFuture<Boolean> isAvailable(String key) {
-    return context
-        .rows()
+    return rowFinder
         .isPrefixLocked(key)
         .thenCompose(
             locked ->
                 locked
                     ? completedFuture(false)
-                    : context
-                        .rows()
-                        .findRows(List.of(key), context.rowKeys()::locateOwnershipRow)
+                    : rowFinder
+                        .findRows(List.of(key), rowKeys::locateOwnershipRow)
                         .thenApply(Map::isEmpty));
   }
 }

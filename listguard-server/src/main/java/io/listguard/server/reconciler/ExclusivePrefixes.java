@@ -7,7 +7,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,18 +20,23 @@ final class ExclusivePrefixes {
 
   private static final int MAX_COUNTED_PATHS = 50_000;
 
-  private final ReconcilerContext context;
+  private final ReconcilerConfig config;
+  private final NamespaceService namespace;
+  private final Index index;
   private final Importer importer;
   private final Cache<NamespacePath, Long> listingCounts =
       Caffeine.newBuilder().maximumSize(MAX_COUNTED_PATHS).executor(Runnable::run).build();
 
-  ExclusivePrefixes(ReconcilerContext context, Importer importer) {
-    this.context = context;
+  ExclusivePrefixes(
+      ReconcilerConfig config, NamespaceService namespace, Index index, Importer importer) {
+    this.config = config;
+    this.namespace = namespace;
+    this.index = index;
     this.importer = importer;
   }
 
   void recordListing(String listedPath) {
-    List<NamespacePath> exclusivePaths = context.config().exclusivePaths();
+    List<NamespacePath> exclusivePaths = config.exclusivePaths();
     if (exclusivePaths.isEmpty()) {
       return;
     }
@@ -38,8 +45,7 @@ final class ExclusivePrefixes {
       long count = listingCounts.asMap().merge(path, 1L, Long::sum);
       if (count >= MIN_LISTING_COUNT && LongMath.isPowerOfTwo(count)) {
         Periodic.ignoreResult(
-            context
-                .index()
+            index
                 .takeTimestamp()
                 .thenCompose(timestamp -> isMerged(path, timestamp))
                 .thenCompose(
@@ -52,17 +58,13 @@ final class ExclusivePrefixes {
   }
 
   private CompletableFuture<Boolean> isMerged(NamespacePath path, long timestamp) {
-    return context
-        .namespace()
+    return namespace
         .getPaths()
         .locate(path, timestamp)
         .thenCompose(
             location ->
                 location instanceof Location.Directory found
-                    ? context
-                        .index()
-                        .getDirectories()
-                        .isMerged(found.directory().getId(), timestamp)
+                    ? index.getDirectories().isMerged(found.directory().getId(), timestamp)
                     : completedFuture(location instanceof Location.Unindexed));
   }
 }

@@ -3,8 +3,10 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.reconciler.proto.Claim;
@@ -13,11 +15,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reports what the index and the store each hold for a path. */
-record Explainer(ReconcilerContext context) {
+record Explainer(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    RowFinder rowFinder,
+    StoreProbe probe) {
   CompletableFuture<Explanation> explainPath(NamespacePath path, boolean indexOnly) {
     var explanation = Explanation.newBuilder().setStoreKey(path.toKey());
-    return context
-        .index()
+    return index
         .takeTimestamp()
         .thenCompose(
             timestamp -> describeIndex(IndexedDirectory.ROOT, path, timestamp, explanation))
@@ -34,8 +40,7 @@ record Explainer(ReconcilerContext context) {
       Explanation.Builder explanation) {
     List<String> remaining =
         path.getNames().subList(directory.pathIds().size(), path.getNames().size());
-    return context
-        .index()
+    return index
         .getDirectories()
         .getSlots(directory.getId(), remaining.stream().limit(1).toList(), timestamp, timestamp)
         .thenComposeAsync(
@@ -67,7 +72,7 @@ record Explainer(ReconcilerContext context) {
               }
               return completedFuture(null);
             },
-            context.scheduler());
+            scheduler);
   }
 
   private static Explanation.IndexState getState(Slot slot, boolean merged) {
@@ -81,8 +86,7 @@ record Explainer(ReconcilerContext context) {
 
   private CompletableFuture<Void> describeStore(Explanation.Builder explanation) {
     String key = explanation.getStoreKey();
-    return context
-        .probe()
+    return probe
         .observeNames(ReconcilerKeys.getParentPrefix(key), List.of(key))
         .thenAccept(
             observation ->
@@ -94,10 +98,10 @@ record Explainer(ReconcilerContext context) {
                 Futures.mapAll(
                     StoreProbe.getKeyForms(key),
                     form ->
-                        ClaimRows.findClaim(context.rows(), form)
+                        ClaimRows.findClaim(rowFinder, form)
                             .thenApply(found -> found.map(claim -> describeClaim(form, claim)))))
         .thenAccept(notes -> notes.forEach(note -> note.ifPresent(explanation::addNotes)))
-        .thenCompose(unused -> context.rows().isPrefixLocked(key + "/"))
+        .thenCompose(unused -> rowFinder.isPrefixLocked(key + "/"))
         .thenAccept(
             locked -> {
               if (locked) {
@@ -117,6 +121,6 @@ record Explainer(ReconcilerContext context) {
             claim.hasWrite() ? "write" : "delete",
             key,
             Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
-                .plus(context.config().getVisibilityDelay()));
+                .plus(config.getVisibilityDelay()));
   }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -12,6 +14,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.proto.ImportTask;
 import java.time.Instant;
@@ -34,11 +37,20 @@ import java.util.function.IntPredicate;
  * a prefix lock. A scan starts a lag bound after its request, so it sees every earlier direct
  * write.
  */
-record Importer(ReconcilerContext context, DirectChanges directChanges) {
+record Importer(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    NamespaceService namespace,
+    Index index,
+    ObjectStore store,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    RetainedTombstones retainedTombstones,
+    ImportScanner scanner,
+    DirectChanges directChanges) {
   /** Starts an import of the directory at {@code path}, or joins the one that is under way. */
   CompletableFuture<Void> startImport(NamespacePath path, boolean shallow) {
-    return context
-        .namespace()
+    return namespace
         .resolve(path)
         .thenCompose(
             handle -> {
@@ -51,15 +63,14 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
               RowAddress address =
                   ReconcilerKeys.locateImport(
                       Table.IMPORT, task.getPrefix(), shallow ? 0 : task.getDirectoryId());
-              return context
-                  .rows()
+              return rowFinder
                   .findRows(List.of(address), Function.identity())
                   .thenCompose(
                       existing -> {
                         if (!existing.isEmpty()) {
                           return completedFuture(null);
                         }
-                        Transaction transaction = context.index().beginTransaction();
+                        Transaction transaction = index.beginTransaction();
                         address.put(transaction, task);
                         return transaction.commit().thenRun(() -> {});
                       });
@@ -71,28 +82,27 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
    * first shard. They have their own limiter, because thousands wait in it during a large import.
    */
   WorkScanner.Handler createHandler(IntPredicate leadsPartition) {
-    var limiter = new ConcurrencyLimiter(context.scheduler(), context.config().maxImportScans());
+    var limiter = new ConcurrencyLimiter(scheduler, config.maxImportScans());
     return WorkScanner.Handler.withAssignment(
         row -> {
           long directoryId = row.parse(ImportTask.parser()).getDirectoryId();
-          return leadsPartition.test(context.index().getLayout(directoryId).getShardPartition(0));
+          return leadsPartition.test(index.getLayout(directoryId).getShardPartition(0));
         },
         rows -> runImports(rows, limiter));
   }
 
   CompletableFuture<Void> runImports(List<StoredRow> rows, ConcurrencyLimiter limiter) {
     // A reading that is shared with earlier callers could precede a request.
-    return context
-        .store()
+    return store
         .readClock()
         .thenComposeAsync(
             now -> {
-              var dated = new ChangeBatch(context.index());
+              var dated = new ChangeBatch(index);
               List<StoredRow> ready = new ArrayList<>();
               for (StoredRow row : rows) {
                 ImportTask task = row.parse(ImportTask.parser());
                 if (task.getRequestEpochSecond() == 0) {
-                  long second = now.plus(context.config().clockMargin()).getEpochSecond() + 1;
+                  long second = now.plus(config.clockMargin()).getEpochSecond() + 1;
                   dated.replaceRow(row, task.toBuilder().setRequestEpochSecond(second).build());
                 } else if (!now.isBefore(getScanStart(task))) {
                   ready.add(row);
@@ -103,20 +113,20 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                   .thenCompose(
                       unused -> Futures.runAll(ready, row -> limiter.run(() -> runImport(row))));
             },
-            context.scheduler());
+            scheduler);
   }
 
   /** Returns when the store shows every object that precedes the task's request and its cutoff. */
   private Instant getScanStart(ImportTask task) {
     Instant afterCutoff =
-        Instant.ofEpochSecond(task.getCutoffEpochSecond() + 1).plus(context.config().clockMargin());
+        Instant.ofEpochSecond(task.getCutoffEpochSecond() + 1).plus(config.clockMargin());
     return Comparators.max(Instant.ofEpochSecond(task.getRequestEpochSecond()), afterCutoff)
-        .plus(context.config().lagBound());
+        .plus(config.lagBound());
   }
 
   private CompletableFuture<Void> runImport(StoredRow row) {
     ImportTask task = row.parse(ImportTask.parser());
-    return context
+    return views
         .readDirectory(task.getDirectoryId(), List.of())
         .thenCompose(
             view ->
@@ -132,21 +142,14 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
         task.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF || atBackingPrefix
             ? task.getCutoffEpochSecond()
             : task.getRequestEpochSecond();
-    Index index = context.index();
     return index
         .takeTimestamp()
         .thenCompose(timestamp -> index.getDirectories().isMerged(task.getDirectoryId(), timestamp))
         .thenCompose(
             merged ->
                 merged
-                    ? new ImportScan(
-                            context,
-                            row,
-                            task.getPrefix(),
-                            /* merged= */ true,
-                            cutoff,
-                            transaction -> {})
-                        .run()
+                    ? scanner.continueScan(
+                        row, task.getPrefix(), /* merged= */ true, cutoff, transaction -> {})
                     : completedFuture(Optional.of(row)))
         .thenCompose(
             scanned ->
@@ -171,14 +174,13 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
     if (!task.getRetainsTombstones()) {
       return completedFuture(true);
     }
-    return context
-        .rows()
+    return rowFinder
         .hasPrefixLockBelow(task.getPrefix())
         .thenCompose(
             locked ->
                 locked
                     ? completedFuture(false)
-                    : context.scanSlots(
+                    : views.scanSlots(
                         task.getDirectoryId(),
                         /* tombstones= */ true,
                         page -> retainPage(task, page).thenApply(unused -> true)));
@@ -198,12 +200,12 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
       }
     }
     return CompletableFuture.allOf(
-        context.retained().retainObjects(objectSeconds),
-        context.retained().retainPrefixes(prefixSeconds, Set.of()));
+        retainedTombstones.retainObjects(objectSeconds),
+        retainedTombstones.retainPrefixes(prefixSeconds, Set.of()));
   }
 
   private CompletableFuture<Void> unlockPrefix(StoredRow row, ImportTask task) {
-    return context
+    return views
         .scanSlots(
             task.getDirectoryId(),
             /* tombstones= */ false,
@@ -220,8 +222,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
                     // This read applies the prefix locks of subdirectories that were renamed before
                     // the
                     // scan.
-                    : context
-                        .rows()
+                    : rowFinder
                         .readRange(
                             ReconcilerKeys.GLOBAL_PARTITION,
                             Table.PREFIX_LOCK.newKey().add(task.getPrefix()),
@@ -236,21 +237,18 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
     }
     DirectoryView view = found.get();
     String prefix = view.getHiddenPrefix();
-    return context
-        .rows()
+    return rowFinder
         .isPrefixLocked(prefix)
         .thenCompose(
             locked ->
                 locked
                     ? completedFuture(Optional.<StoredRow>empty())
-                    : new ImportScan(
-                            context,
-                            row,
-                            prefix,
-                            view.merged(),
-                            view.merged() ? StoreRecords.NO_CUTOFF : StoreFilter.LATEST_CUTOFF,
-                            view::requireUnmoved)
-                        .run())
+                    : scanner.continueScan(
+                        row,
+                        prefix,
+                        view.merged(),
+                        view.merged() ? StoreRecords.NO_CUTOFF : StoreFilter.LATEST_CUTOFF,
+                        view::requireUnmoved))
         .thenCompose(
             scanned ->
                 scanned
@@ -262,7 +260,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
 
   private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
     long scanStartTimestamp = row.parse(ImportTask.parser()).getScanStartTimestamp();
-    return context
+    return views
         .scanSlots(
             view.directory().getId(),
             /* tombstones= */ false,
@@ -283,7 +281,7 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
   private CompletableFuture<Boolean> passToSubdirectories(
       Table table, StoredRow row, List<NamedSlot> page, Function<NamedSlot, String> prefixGetter) {
     ImportTask parent = row.parse(ImportTask.parser());
-    var changes = new ChangeBatch(context.index(), row::requireUnchanged);
+    var changes = new ChangeBatch(index, row::requireUnchanged);
     for (NamedSlot named : page) {
       long childId = named.getSlot().getEntry().getDirectory().getDirectoryId();
       if (childId != 0
@@ -311,6 +309,6 @@ record Importer(ReconcilerContext context, DirectChanges directChanges) {
   }
 
   private CompletableFuture<Void> deleteTask(StoredRow row) {
-    return context.finishTask(row, transaction -> {});
+    return ChangeBatch.finishTask(index, row, transaction -> {});
   }
 }

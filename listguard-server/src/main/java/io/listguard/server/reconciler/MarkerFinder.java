@@ -57,7 +57,7 @@ record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter) {
    * Returns the markers of {@code prefix} that another producer wrote up to {@code cutoffSecond}.
    */
   CompletableFuture<List<ObjectSummary>> findUnowned(String prefix, long cutoffSecond) {
-    List<String> keys = DirectoryMarkerReconciler.getMarkerKeys(prefix);
+    List<String> keys = MarkerRows.getMarkerKeys(prefix);
     long since = rows.index().getLatestTimestamp();
     return rows.findOwned(keys)
         .thenCompose(

@@ -18,6 +18,7 @@ import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.WriteMode;
 import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.proto.Claim;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -83,7 +84,7 @@ final class ObjectWriter {
   /** A single copy of a multipart object on Swift has one ETag in listings and another in HEAD. */
   boolean isCopiedInParts(FileEntry file) {
     return file.getLength() > maxSingleCopyBytes
-        || (file.getLength() > 0 && copyDefect.affects(WorkRecorder.getObjectEtag(file)));
+        || (file.getLength() > 0 && copyDefect.affects(StoreView.getObjectEtag(file)));
   }
 
   private static Instant getDeadline(ClaimAttempt attempt) {
@@ -183,7 +184,7 @@ final class ObjectWriter {
   private <T> CompletableFuture<T> sendCopy(
       ClaimAttempt attempt, Function<CopySource, CompletableFuture<T>> request) {
     String key = attempt.source().getObjectKey();
-    String etag = WorkRecorder.getObjectEtag(attempt.source());
+    String etag = StoreView.getObjectEtag(attempt.source());
     CompletableFuture<T> byEtag = request.apply(new CopySource(key, etag));
 
     return ObjectStoreException.recover(

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.TextFormat;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.OwnershipTerms;
@@ -18,7 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists, reads and writes the ownership objects, each of which holds the terms of its cluster. */
-record OwnershipObjects(ReconcilerContext context) {
+record OwnershipObjects(
+    Scheduler scheduler, ReconcilerConfig config, ObjectStore store, StoreProbe probe) {
   static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
 
   private static final int MAX_OBJECT_BYTES = 4096;
@@ -40,16 +43,16 @@ record OwnershipObjects(ReconcilerContext context) {
   }
 
   String getOwnKey() {
-    return PREFIX + Long.toHexString(context.config().incarnation());
+    return PREFIX + Long.toHexString(config.incarnation());
   }
 
   Duration getCheckInterval() {
-    return context.config().leaseDuration().dividedBy(2);
+    return config.leaseDuration().dividedBy(2);
   }
 
   /** Returns the terms that this node's settings require. */
   OwnershipTerms getOwnTerms() {
-    return createTerms(context.config().ownershipGrace(), context.config().getRequestWindow());
+    return createTerms(config.ownershipGrace(), config.getRequestWindow());
   }
 
   /**
@@ -57,7 +60,6 @@ record OwnershipObjects(ReconcilerContext context) {
    * as long as its claim lasts, which is longest for the largest copy in one request.
    */
   OwnershipTerms getUnrecordedTerms() {
-    ReconcilerConfig config = context.config();
     Duration longestWindow =
         config
             .getRequestWindow()
@@ -70,7 +72,6 @@ record OwnershipObjects(ReconcilerContext context) {
   }
 
   private OwnershipTerms createTerms(Duration grace, Duration requestWindow) {
-    ReconcilerConfig config = context.config();
     Duration margin =
         config
             .lagBound()
@@ -107,15 +108,13 @@ record OwnershipObjects(ReconcilerContext context) {
   }
 
   CompletableFuture<Listing> listObjects() {
-    long startNanos = context.scheduler().nanoTime();
+    long startNanos = scheduler.nanoTime();
     List<ObjectSummary> objects = new ArrayList<>();
-    return context
-        .store()
+    return store
         .readClock()
         .thenCompose(
             startTime ->
-                context
-                    .probe()
+                probe
                     .listObjects(
                         PREFIX,
                         page -> {
@@ -141,8 +140,7 @@ record OwnershipObjects(ReconcilerContext context) {
       return completedFuture(Optional.empty());
     }
     ByteBuffer content = ByteBuffer.allocate((int) object.size());
-    return context
-        .store()
+    return store
         .readObject(object.key(), object.etag(), 0, content)
         .thenApply(unused -> parseTerms(UTF_8.decode(content.flip()).toString()));
   }
@@ -152,12 +150,10 @@ record OwnershipObjects(ReconcilerContext context) {
    * node from undoing a later takeover.
    */
   CompletableFuture<String> putOwnObject(OwnershipTerms terms, Listing listing) {
-    return context
-        .store()
-        .putObject(
-            getOwnKey(),
-            UTF_8.encode(TextFormat.printer().printToString(terms)),
-            ObjectMetadata.EMPTY,
-            listing.startTime().plus(context.config().getRequestWindow().multipliedBy(2)));
+    return store.putObject(
+        getOwnKey(),
+        UTF_8.encode(TextFormat.printer().printToString(terms)),
+        ObjectMetadata.EMPTY,
+        listing.startTime().plus(config.getRequestWindow().multipliedBy(2)));
   }
 }

@@ -10,12 +10,11 @@ record PendingSlot(StoredRow row, String name, SlotTask task) {
   }
 
   /** Records {@code problem} and postpones the next attempt. */
-  void reportProblem(ReconcilerContext context, ChangeBatch changes, String problem) {
+  void reportProblem(WorkRecorder recorder, ChangeBatch changes, String problem) {
     changes.replaceRow(
         row,
-        context
-            .recorder()
-            .createSlotTask(context.config().getVisibilityDelay())
+        recorder
+            .createSlotTask(recorder.config().getVisibilityDelay())
             .setSuspectVersion(task.getSuspectVersion())
             .setProblem(problem)
             .build());

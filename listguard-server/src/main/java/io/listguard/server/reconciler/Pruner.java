@@ -29,7 +29,14 @@ import java.util.stream.Stream;
  * tombstone is retained; and at the commit the tombstone has the same version and its directory the
  * same path.
  */
-record Pruner(ReconcilerContext context) {
+record Pruner(
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    StoreProbe probe,
+    StoreClock clock,
+    ReconcilerMonitor monitor,
+    RetainedTombstones retainedTombstones,
+    StoreFilter filter) {
   private record Tombstone(String key, Removal removal, PendingSlot task) {
     boolean hides(ObjectSummary object) {
       long hiddenSecond =
@@ -49,14 +56,13 @@ record Pruner(ReconcilerContext context) {
                 task ->
                     new Tombstone(
                         prefix + task.name(), view.getSlot(task.name()).getRemoval(), task))
-            .filter(tombstone -> context.isSettled(tombstone.removal().getLatestEpochSecond()))
+            .filter(tombstone -> clock.isSettled(tombstone.removal().getLatestEpochSecond()))
             .toList();
     if (tombstones.isEmpty()) {
       return completedFuture(null);
     }
     // The objects under a locked prefix may belong to another directory.
-    return context
-        .rows()
+    return rowFinder
         .isPrefixLocked(prefix)
         .thenCompose(locked -> findUnreferenced(locked ? List.of() : tombstones))
         .thenCompose(unreferenced -> findUnlisted(prefix, unreferenced, changes))
@@ -73,8 +79,7 @@ record Pruner(ReconcilerContext context) {
   }
 
   private CompletableFuture<List<Tombstone>> findUnreferenced(List<Tombstone> tombstones) {
-    return context
-        .rows()
+    return rowFinder
         .findUnreferenced(Lists.transform(tombstones, Tombstone::key))
         .thenApply(HashSet::new)
         .thenApply(
@@ -84,8 +89,7 @@ record Pruner(ReconcilerContext context) {
 
   private CompletableFuture<List<Tombstone>> findUnlisted(
       String prefix, List<Tombstone> tombstones, ChangeBatch changes) {
-    return context
-        .probe()
+    return probe
         .observeNames(prefix, Lists.transform(tombstones, Tombstone::key))
         .thenCompose(
             observation -> retainOccupied(tombstones, observation).thenApply(unused -> observation))
@@ -102,7 +106,7 @@ record Pruner(ReconcilerContext context) {
                                           tombstone
                                               .task()
                                               .reportProblem(
-                                                  context,
+                                                  recorder,
                                                   changes,
                                                   Problems.describeForeignObject(key)));
                                   return hidden.isEmpty();
@@ -125,17 +129,14 @@ record Pruner(ReconcilerContext context) {
         seconds.put(object.key(), Removals.getObjectSecond(removal));
       }
     }
-    return context
-        .filter()
+    return filter
         .filterObjects(objects, StoreRecords.NO_CUTOFF, /* since= */ 0)
         .thenCompose(
             visible ->
-                context
-                    .retained()
-                    .retainObjects(
-                        Maps.filterKeys(
-                            seconds,
-                            Set.copyOf(Lists.transform(visible, ObjectSummary::key))::contains)));
+                retainedTombstones.retainObjects(
+                    Maps.filterKeys(
+                        seconds,
+                        Set.copyOf(Lists.transform(visible, ObjectSummary::key))::contains)));
   }
 
   /** Returns an object or a common prefix that only {@code tombstone} keeps out of listings. */
@@ -153,15 +154,12 @@ record Pruner(ReconcilerContext context) {
     }
     // If the prefix has newer objects too, its retained tombstone goes on hiding the older ones.
     return (Removals.isDated(tombstone.removal())
-            ? context
-                .filter()
-                .hasVisibleObject(
-                    prefix,
-                    StoreRecords.NO_CUTOFF,
-                    object -> !tombstone.hides(object) && KeySightings.isPath(object.key()))
+            ? filter.hasVisibleObject(
+                prefix,
+                StoreRecords.NO_CUTOFF,
+                object -> !tombstone.hides(object) && KeySightings.isPath(object.key()))
             : completedFuture(false))
-        .thenCompose(
-            visible -> visible ? completedFuture(false) : context.filter().hasObject(prefix))
+        .thenCompose(visible -> visible ? completedFuture(false) : filter.hasObject(prefix))
         .thenApply(hidden -> hidden ? Optional.of(prefix) : Optional.empty());
   }
 
@@ -170,8 +168,7 @@ record Pruner(ReconcilerContext context) {
         tombstones,
         tombstone ->
             StoreProbe.isWithinKeyLimit(tombstone.key())
-                ? context
-                    .probe()
+                ? probe
                     .findHead(tombstone.key())
                     .thenApply(head -> head.isEmpty() || !tombstone.hides(head.get().summary()))
                 : completedFuture(true));
@@ -191,7 +188,7 @@ record Pruner(ReconcilerContext context) {
             Removals.isDated(removal) ? Removals.getSubtreeSecond(removal) : 0);
       }
     }
-    return context.retained().retainPrefixes(seconds, filePrefixes);
+    return retainedTombstones.retainPrefixes(seconds, filePrefixes);
   }
 
   private void removeTombstone(DirectoryView view, PendingSlot tombstone, ChangeBatch changes) {
@@ -202,6 +199,6 @@ record Pruner(ReconcilerContext context) {
           transaction.clearSlot(view.getSlotKey(tombstone.name()));
           tombstone.row().delete(transaction);
         },
-        () -> context.monitor().countEvent(ReconcilerMonitor.Event.PRUNED_TOMBSTONE));
+        () -> monitor.countEvent(ReconcilerMonitor.Event.PRUNED_TOMBSTONE));
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.KeyBuilder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ final class QueuePartitionScanner {
   /** The key range from the end of the previous segment, and what its last scan found. */
   private record Segment(ByteString endKey, ScanSummary summary) {}
 
-  private final ReconcilerContext context;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final RowFinder rowFinder;
+  private final ReconcilerMonitor monitor;
   private final WorkScanner.QueuePartition queuePartition;
   private final IntPredicate leadsPartition;
   private final WorkScanner.Handler handler;
@@ -39,11 +44,19 @@ final class QueuePartitionScanner {
   private volatile boolean running;
 
   QueuePartitionScanner(
-      ReconcilerContext context,
+      ReconcilerConfig config,
+      Index index,
+      ReconcilerKeys rowKeys,
+      RowFinder rowFinder,
+      ReconcilerMonitor monitor,
       WorkScanner.QueuePartition queuePartition,
       IntPredicate leadsPartition,
       WorkScanner.Handler handler) {
-    this.context = context;
+    this.config = config;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.rowFinder = rowFinder;
+    this.monitor = monitor;
     this.queuePartition = queuePartition;
     this.leadsPartition = leadsPartition;
     this.handler = handler;
@@ -54,13 +67,12 @@ final class QueuePartitionScanner {
   }
 
   boolean needsFullScan() {
-    return context.index().getLatestTimestamp() >= nextFullScanTimestamp;
+    return index.getLatestTimestamp() >= nextFullScanTimestamp;
   }
 
   /** Reads the whole queue partition, which has rows only in {@code partitions}. */
   void startFullScan(List<Integer> partitions) {
-    nextFullScanTimestamp =
-        context.index().getLatestTimestamp() + context.config().lagBound().toNanos() / 2;
+    nextFullScanTimestamp = index.getLatestTimestamp() + config.lagBound().toNanos() / 2;
     KeyBuilder prefix = queuePartition.newKeyPrefix();
     startScan(
         () ->
@@ -73,7 +85,7 @@ final class QueuePartitionScanner {
   void startPartialScan(long timestamp) {
     List<Integer> partitions =
         queuePartition.queue().spansPartitions()
-            ? context.rowKeys().getPartitions()
+            ? rowKeys.getPartitions()
             : List.of(queuePartition.ownerPartition());
     Queue<Segment> remaining = new ArrayDeque<>(segments);
     Supplier<CompletableFuture<Void>> scanNextSegment =
@@ -105,7 +117,7 @@ final class QueuePartitionScanner {
     CompletableFuture<Void> scanned = Futures.call(scan);
     Periodic.ignoreResult(
         scanned
-            .exceptionally(context.monitor()::reportFailure)
+            .exceptionally(monitor::reportFailure)
             .thenCompose(unused -> previousPage)
             .thenRun(() -> finishScan(!scanned.isCompletedExceptionally())));
   }
@@ -114,7 +126,7 @@ final class QueuePartitionScanner {
     var total = new ScanSummary();
     if (complete) {
       segments.forEach(segment -> total.addAll(segment.summary()));
-      context.monitor().recordScan(queuePartition, total);
+      monitor.recordScan(queuePartition, total);
     }
     if (total.itemCount < LARGE_ITEM_COUNT) {
       nextFullScanTimestamp = 0;
@@ -124,8 +136,7 @@ final class QueuePartitionScanner {
 
   private CompletableFuture<Void> scanRange(
       List<Integer> partitions, ByteString startKey, ByteString endKey) {
-    return context
-        .rows()
+    return rowFinder
         .scanRows(partitions, startKey, endKey, page -> handlePage(page, endKey))
         .thenRun(
             () ->
@@ -136,7 +147,7 @@ final class QueuePartitionScanner {
 
   /** Two pages are handled at a time. One that fails does not keep the scan from the next. */
   private CompletableFuture<Boolean> handlePage(List<StoredRow> page, ByteString endKey) {
-    long now = context.index().getLatestTimestamp();
+    long now = index.getLatestTimestamp();
     var summary = new ScanSummary();
     List<StoredRow> dueRows = new ArrayList<>();
     for (StoredRow row : Iterables.filter(page, handler::isAssigned)) {
@@ -160,8 +171,7 @@ final class QueuePartitionScanner {
     }
     CompletableFuture<Void> awaited = previousPage;
     previousPage =
-        Futures.call(() -> handler.handleRows(dueRows))
-            .exceptionally(context.monitor()::reportFailure);
+        Futures.call(() -> handler.handleRows(dueRows)).exceptionally(monitor::reportFailure);
     return awaited.thenApply(unused -> true);
   }
 }

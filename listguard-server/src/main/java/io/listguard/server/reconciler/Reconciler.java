@@ -1,15 +1,9 @@
 package io.listguard.server.reconciler;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import com.google.common.math.IntMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -20,19 +14,16 @@ import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.WorkSurvey;
 import io.listguard.server.index.common.ConflictException;
-import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
-import java.math.RoundingMode;
-import java.time.Duration;
-import java.util.List;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Makes the bucket converge to the namespace, and answers overlay requests. It keeps no state but
@@ -44,21 +35,34 @@ import java.util.function.Supplier;
 public final class Reconciler implements AutoCloseable {
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
   private static final int MAX_CONCURRENT_SCANS = 16;
+
+  /** Bounds the entries that imports are committing, and so the delay of foreground writes. */
   private static final int MAX_ADOPTIONS_IN_FLIGHT = 8000;
-  private static final int MAX_CACHED_PATHS = 50_000;
-  private static final Duration MAX_DIRECTORY_SCAN_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MIN_SCAN_STAGGER = Duration.ofMillis(500);
 
-  /**
-   * The golden ratio of a second, which spreads the readings of the store's clock evenly over one.
-   */
-  private static final Duration CLOCK_PHASE_STEP = Duration.ofMillis(618);
-
-  private final ReconcilerContext context;
+  private final Scheduler scheduler;
+  private final ReconcilerConfig config;
+  private final NamespaceService namespace;
+  private final Index index;
+  private final ObjectStore store;
+  private final ReconcilerKeys rowKeys;
+  private final WorkRecorder recorder;
+  private final RowFinder rowFinder;
+  private final DirectoryViewReader views;
+  private final StoreProbe probe;
+  private final StoreClock clock;
+  private final ReconcilerMonitor monitor;
+  private final RetainedTombstones retainedTombstones;
+  private final StoreFilter filter;
+  private final HiddenObjectRegistry hiddenObjects;
+  private final DirectChanges directChanges;
+  private final ConcurrencyLimiter directoryLimiter;
   private final IntPredicate isLeader;
   private final LeaseService leases;
   private final BucketOwnership ownership;
   private final BacklogSampler sampler;
+  private final Explainer explainer;
+  private final PageChecker pageChecker;
+  private final BacklogCounter backlogCounter;
   private final Importer importer;
   private final ExclusivePrefixes exclusivePrefixes;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -71,66 +75,139 @@ public final class Reconciler implements AutoCloseable {
    */
   public Reconciler(
       ReconcilerListener listener, NamespaceService namespace, IntPredicate isLeader) {
-    WorkRecorder recorder = listener.recorder;
-    Scheduler scheduler = recorder.scheduler();
-    var hidden =
+    this.namespace = namespace;
+    recorder = listener.recorder;
+    scheduler = recorder.scheduler();
+    config = recorder.config();
+    index = recorder.index();
+    rowKeys = recorder.rowKeys();
+    rowFinder = listener.rows;
+    probe = listener.probe;
+    store = probe.store();
+    clock = listener.clock;
+    monitor = listener.monitor;
+    retainedTombstones = listener.retained;
+    filter = listener.filter;
+    views = new DirectoryViewReader(scheduler, namespace);
+    hiddenObjects =
         new HiddenObjectRegistry(
-            recorder.index(),
-            listener.rows,
-            new HiddenObjectFinder(namespace, listener.rows, listener.probe),
-            listener.probe.sightings(),
-            listener.monitor);
-    context =
-        new ReconcilerContext(
+            index,
+            rowFinder,
+            new HiddenObjectFinder(namespace, rowFinder, probe),
+            probe.sightings(),
+            monitor);
+    directChanges = new DirectChanges(config, index, rowKeys, recorder, probe, monitor, filter);
+    directoryLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES);
+    explainer = new Explainer(scheduler, config, index, rowFinder, probe);
+    pageChecker =
+        new PageChecker(
             scheduler,
-            recorder.config(),
+            config,
             namespace,
-            recorder.index(),
-            listener.probe.store(),
-            recorder.rowKeys(),
+            index,
+            rowKeys,
             recorder,
-            listener.rows,
-            listener.probe,
-            listener.clock,
-            listener.monitor,
-            listener.retained,
-            listener.filter,
-            hidden,
-            Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build(),
-            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES),
-            new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS),
-            new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT));
+            rowFinder,
+            views,
+            probe,
+            filter,
+            hiddenObjects,
+            directChanges,
+            directoryLimiter);
+    backlogCounter = new BacklogCounter(scheduler, config, rowKeys, rowFinder, views, probe);
     this.isLeader = isLeader;
     leases = listener.leases;
-    sampler = new BacklogSampler(context);
-    ownership = new BucketOwnership(context);
-    importer = new Importer(context, new DirectChanges(context));
-    exclusivePrefixes = new ExclusivePrefixes(context, importer);
+    sampler = new BacklogSampler(scheduler, namespace, index, rowKeys, rowFinder, views);
+    ownership =
+        new BucketOwnership(
+            scheduler,
+            config,
+            index,
+            rowFinder,
+            monitor,
+            new OwnershipObjects(scheduler, config, store, probe));
+    var adoptionLimiter = new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT);
+    importer =
+        new Importer(
+            scheduler,
+            config,
+            namespace,
+            index,
+            store,
+            rowFinder,
+            views,
+            retainedTombstones,
+            new ImportScanner(
+                scheduler,
+                namespace,
+                index,
+                rowKeys,
+                recorder,
+                rowFinder,
+                probe,
+                clock,
+                monitor,
+                retainedTombstones,
+                filter,
+                hiddenObjects,
+                adoptionLimiter),
+            directChanges);
+    exclusivePrefixes = new ExclusivePrefixes(config, namespace, index, importer);
   }
 
   public void start() {
-    ReconcilerConfig config = context.config();
+    var scanLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS);
+    // The walks of renamed directories wait for the store, so they have permits of their own.
+    var walkLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS);
     var writer =
-        new ObjectWriter(
-            context.scheduler(),
-            context.store(),
-            ownership::limitDeadline,
-            config.maxSingleCopyBytes());
-    var sender = new ClaimSender(context, writer);
-    var claims = new ClaimResolver(context, sender, writer);
+        new ObjectWriter(scheduler, store, ownership::limitDeadline, config.maxSingleCopyBytes());
+    var sender =
+        new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
+    ClaimResolver claims = createClaimResolver(sender, writer, directoryLimiter);
     var staging =
-        new StagingCollector(context, leases, writer, new StagingKeys(config.incarnation()));
-    var relocator = new Relocator(context, sender);
-    var walker =
-        new SubtreeWalker(
-            context, relocator, new ConcurrencyLimiter(context.scheduler(), MAX_CONCURRENT_SCANS));
+        new StagingCollector(
+            scheduler,
+            config,
+            index,
+            rowKeys,
+            recorder,
+            rowFinder,
+            probe,
+            monitor,
+            scanLimiter,
+            leases,
+            writer,
+            new StagingKeys(config.incarnation()));
+    var relocator =
+        new Relocator(scheduler, config, index, recorder, rowFinder, views, probe, clock, sender);
+    var moves =
+        new MovedDirectoryWalker(
+            scheduler,
+            config,
+            index,
+            recorder,
+            views,
+            new SubtreeWalker(scheduler, config, index, rowFinder, views, walkLimiter),
+            relocator);
+    var purger =
+        new DirectoryPurger(
+            index,
+            rowKeys,
+            recorder,
+            rowFinder,
+            retainedTombstones,
+            new SubtreeWalker(scheduler, config, index, rowFinder, views, scanLimiter));
     var slots =
         new SlotTaskRunner(
-            context,
+            scheduler,
+            index,
+            views,
+            directoryLimiter,
             relocator,
-            new Pruner(context),
-            new DirectoryMarkerReconciler(context, sender),
-            importer.directChanges());
+            new Pruner(recorder, rowFinder, probe, clock, monitor, retainedTombstones, filter),
+            new DirectoryMarkerReconciler(
+                scheduler, config, namespace, index, rowKeys, recorder, rowFinder, probe, sender),
+            directChanges);
     WorkScanner.Handler deleteReleased =
         rows -> {
           Predicate<StoredRow> isStaged =
@@ -139,133 +216,78 @@ public final class Reconciler implements AutoCloseable {
               staging.deleteReleased(rows.stream().filter(isStaged).toList()),
               claims.claimReleased(rows.stream().filter(isStaged.negate()).toList()));
         };
-    Map<WorkQueue, WorkScanner.Handler> fileHandlers =
-        Map.of(
-            WorkQueue.SLOT_TASKS, slots::runTasks,
-            WorkQueue.CLAIMS, claims::resolveClaims,
-            WorkQueue.RELEASED_OBJECTS, deleteReleased,
-            WorkQueue.UPLOAD_LEASES, staging::revokeLeases);
-    var directoryScanner =
-        new WorkScanner(
-            context,
-            context.rowKeys().getPartitions(),
-            this::leadsPartition,
-            requireOwnership(
-                Map.of(
-                    WorkQueue.PREFIX_LOCKS,
-                        rows -> importer.runImports(rows, context.scanLimiter()),
-                    WorkQueue.MOVED_DIRECTORIES, walker::walkMoved,
-                    WorkQueue.DELETED_DIRECTORIES, walker::purgeDeleted)));
-    Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
-    runPeriodically(shortInterval, ownership::refreshState);
-    runPeriodically(shortInterval, directoryScanner::startScans);
-    runPeriodically(shortInterval, createImportScanner()::startScans);
-    startStaggeredScans(requireOwnership(fileHandlers));
-    startStoreChecks(shortInterval);
-    int sweepingPartition = context.index().getPartitionCount() - 1;
-    runPeriodically(
-        config.leaseDuration().dividedBy(2),
-        () ->
-            leadsPartition(sweepingPartition) && ownership.isRecentlyVerified()
-                ? staging.sweepAbandoned()
-                : completedFuture(null));
-  }
-
-  /** Starts the work that reads the store and changes nothing in it. */
-  private void startStoreChecks(Duration shortInterval) {
-    ReconcilerConfig config = context.config();
-    runPeriodically(
-        config.lagBound().plus(CLOCK_PHASE_STEP),
-        () -> context.clock().readTime().thenRun(() -> {}));
-    runPeriodically(shortInterval, context.hiddenObjects()::recordSightings);
-    runPeriodically(
-        Comparators.max(shortInterval, config.lagBound().dividedBy(2)),
-        () -> {
-          if (leadsPartition(ReconcilerKeys.GLOBAL_PARTITION)) {
-            return context.hiddenObjects().recheckRows();
-          }
-          context.monitor().setHiddenObjects(List.of());
-          return completedFuture(null);
-        });
-    var sweeper =
-        new RetainedTombstoneSweeper(
-            context.retained(), context.probe(), context.filter(), config.tombstoneRetention());
-    Duration interval = config.getSweepInterval();
-    for (int partition : context.rowKeys().getPartitions()) {
-      context
-          .scheduler()
-          .schedule(
-              interval.multipliedBy(partition + 1).dividedBy(context.rowKeys().partitionCount()),
-              () ->
-                  runPeriodically(
-                      interval,
-                      () ->
-                          leadsPartition(partition)
-                              ? sweeper.sweepPartition(partition)
-                              : completedFuture(null)));
-    }
-  }
-
-  /** Only the handlers pause, so that the scans still measure the backlog during a store outage. */
-  private Map<WorkQueue, WorkScanner.Handler> requireOwnership(
-      Map<WorkQueue, WorkScanner.Handler> handlers) {
-    return Maps.transformValues(
+    var periodic =
+        new ReconcilerScheduler(
+            scheduler,
+            config,
+            index,
+            rowKeys,
+            rowFinder,
+            clock,
+            monitor,
+            hiddenObjects,
+            ownership,
+            isLeader,
+            closed);
+    Map<WorkQueue, WorkScanner.Handler> handlers = new EnumMap<>(WorkQueue.class);
+    handlers.put(WorkQueue.PREFIX_LOCKS, rows -> importer.runImports(rows, scanLimiter));
+    handlers.put(WorkQueue.IMPORTS, importer.createHandler(periodic::leadsPartition));
+    handlers.put(WorkQueue.MOVED_DIRECTORIES, moves::walkMoved);
+    handlers.put(WorkQueue.DELETED_DIRECTORIES, purger::purgeDeleted);
+    handlers.put(WorkQueue.SLOT_TASKS, slots::runTasks);
+    handlers.put(WorkQueue.CLAIMS, claims::resolveClaims);
+    handlers.put(WorkQueue.RELEASED_OBJECTS, deleteReleased);
+    handlers.put(WorkQueue.UPLOAD_LEASES, staging::revokeLeases);
+    periodic.start(
         handlers,
-        handler ->
-            WorkScanner.Handler.withAssignment(
-                handler::isAssigned,
-                rows ->
-                    ownership.isRecentlyVerified()
-                        ? handler.handleRows(rows)
-                        : completedFuture(null)));
+        staging,
+        new RetainedTombstoneSweeper(
+            retainedTombstones, probe, filter, config.tombstoneRetention()));
   }
 
-  /**
-   * Every node that leads a partition scans the one queue partition of imports, and runs its share.
-   */
-  private WorkScanner createImportScanner() {
-    return new WorkScanner(
-        context,
-        List.of(ReconcilerKeys.GLOBAL_PARTITION),
-        unused -> context.rowKeys().getPartitions().stream().anyMatch(this::leadsPartition),
-        requireOwnership(Map.of(WorkQueue.IMPORTS, importer.createHandler(this::leadsPartition))));
-  }
-
-  /**
-   * Spreads the queue partitions over the scan interval, so that their work does not start in one
-   * burst.
-   */
-  private void startStaggeredScans(Map<WorkQueue, WorkScanner.Handler> handlers) {
-    Duration interval = context.config().getScanInterval();
-    List<Integer> partitions = context.rowKeys().getPartitions();
-    int phaseCount = (int) Math.max(1, interval.dividedBy(MIN_SCAN_STAGGER));
-    for (List<Integer> ownerPartitions :
-        Lists.partition(
-            partitions, IntMath.divide(partitions.size(), phaseCount, RoundingMode.CEILING))) {
-      var scanner = new WorkScanner(context, ownerPartitions, this::leadsPartition, handlers);
-      context
-          .scheduler()
-          .schedule(
-              interval.multipliedBy(ownerPartitions.get(0)).dividedBy(partitions.size()),
-              () -> runPeriodically(interval, scanner::startScans));
-    }
-  }
-
-  private void runPeriodically(Duration interval, Supplier<CompletableFuture<Void>> task) {
-    Periodic.start(
-        context.scheduler(),
-        interval,
-        closed,
-        () -> task.get().exceptionally(context.monitor()::reportFailure));
-  }
-
-  private boolean leadsPartition(int partition) {
-    return ownership.isConfirmed() && !closed.isDone() && isLeader.test(partition);
+  private ClaimResolver createClaimResolver(
+      ClaimSender sender, ObjectWriter writer, ConcurrencyLimiter directoryLimiter) {
+    var classifier = new ObjectClassifier(config, probe);
+    var decider =
+        new ClaimDecider(
+            scheduler,
+            config,
+            index,
+            recorder,
+            rowFinder,
+            views,
+            clock,
+            monitor,
+            directChanges,
+            sender,
+            new CopyChecker(scheduler, config, recorder, probe, writer),
+            classifier,
+            new ClaimFinisher(rowKeys, recorder, retainedTombstones, classifier));
+    return new ClaimResolver(
+        scheduler,
+        config,
+        recorder,
+        probe,
+        clock,
+        directoryLimiter,
+        new UploadFence(
+            scheduler,
+            config,
+            index,
+            store,
+            rowKeys,
+            recorder,
+            probe,
+            monitor,
+            directoryLimiter,
+            writer),
+        classifier,
+        decider);
   }
 
   /** {@code observer} gets some acknowledged changes: the key, and whether it now has an object. */
   public void setStoreChangeObserver(BiConsumer<String, Boolean> observer) {
-    context.monitor().setStoreChangeObserver(observer);
+    monitor.setStoreChangeObserver(observer);
   }
 
   /** The result covers the whole cluster, and may take seconds. */
@@ -274,7 +296,14 @@ public final class Reconciler implements AutoCloseable {
   }
 
   public BackupSupport getBackupSupport() {
-    return new BackupSupport(context, ownership);
+    return new BackupSupport(
+        scheduler,
+        index,
+        rowKeys,
+        recorder,
+        new BucketTakeover(
+            config, index, store, ownership, new OwnershipObjects(scheduler, config, store, probe)),
+        new BackupRows(config, index, store, rowKeys, rowFinder, probe, clock, retainedTombstones));
   }
 
   /** Fails if another cluster may guard the bucket, or a restore is unfinished. */
@@ -287,7 +316,7 @@ public final class Reconciler implements AutoCloseable {
    * overwrite.
    */
   public CompletableFuture<Void> checkStoreClock() {
-    return context.clock().requirePreciseEstimate();
+    return clock.requirePreciseEstimate();
   }
 
   /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */
@@ -297,7 +326,7 @@ public final class Reconciler implements AutoCloseable {
 
   /** Adds this node's share of the backlog, and its warnings. */
   public void fillStatus(NodeStatus.Builder status) {
-    context.monitor().fillStatus(status);
+    monitor.fillStatus(status);
     ownership.fillStatus(status);
   }
 
@@ -332,7 +361,7 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(response::setUploadLease);
       case GET_BACKLOG -> readBacklog(request.getGetBacklog()).thenApply(response::setBacklog);
       case EXPLAIN ->
-          new Explainer(context)
+          explainer
               .explainPath(NamespacePath.parse(request.getExplain()), request.getIndexOnly())
               .thenApply(response::setExplanation);
       case START_IMPORT ->
@@ -341,8 +370,7 @@ public final class Reconciler implements AutoCloseable {
               .thenCompose(unused -> readBacklog(request.getStartImport()))
               .thenApply(response::setBacklog);
       case GET_HIDDEN_OBJECTS ->
-          context
-              .hiddenObjects()
+          hiddenObjects
               .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))
               .thenApply(response::setHiddenObjects);
       case DELETE_UNLISTED ->
@@ -351,19 +379,19 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(response::setFoundUnlisted);
       case GET_STORE_TIME ->
           createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);
-      case CHECK -> PageCheck.checkPage(context, request.getCheck()).thenApply(response::setCheck);
+      case CHECK -> pageChecker.checkPage(request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");
     };
   }
 
   private UnlistedDeleter createUnlistedDeleter() {
-    return new UnlistedDeleter(context.namespace(), context.retained(), context.clock());
+    return new UnlistedDeleter(namespace, retainedTombstones, clock);
   }
 
   private CompletableFuture<Backlog> readBacklog(String path) {
     return checkBucketOwnership()
-        .thenCompose(unused -> BacklogCount.readBacklog(context, NamespacePath.parse(path)));
+        .thenCompose(unused -> backlogCounter.readBacklog(NamespacePath.parse(path)));
   }
 
   @Override

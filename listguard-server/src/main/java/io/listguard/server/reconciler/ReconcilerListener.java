@@ -48,7 +48,7 @@ public final class ReconcilerListener implements NamespaceListener {
             store,
             new ConcurrencyLimiter(scheduler, config.maxStoreRequests()),
             sightings);
-    clock = new StoreClock(scheduler, store, config.clockMargin());
+    clock = new StoreClock(scheduler, store, config);
     monitor = new ReconcilerMonitor(scheduler, metrics);
     retained = new RetainedTombstones(index, rows);
     filter = new StoreFilter(scheduler, store, retained, monitor, sightings);

@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
@@ -31,7 +33,16 @@ import java.util.stream.Collectors;
  * unowned and then absent from the store, and the claim commits only if the key is still unowned
  * and the file's slot and path are unchanged. No other file can have claimed the key in between.
  */
-record Relocator(ReconcilerContext context, ClaimSender sender) {
+record Relocator(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    StoreProbe probe,
+    StoreClock clock,
+    ClaimSender sender) {
   private static final String SUCCESS_NAME = "_SUCCESS";
 
   /** Allows for the clocks of the nodes that dated {@code _SUCCESS} and its siblings. */
@@ -58,7 +69,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
    * queues tasks for the other files.
    */
   CompletableFuture<Set<String>> relocateUnblockedFiles(DirectoryView view) {
-    Transaction locator = context.index().beginBackgroundTransaction();
+    Transaction locator = index.beginBackgroundTransaction();
     List<PendingSlot> files = new ArrayList<>();
     view.slots()
         .forEach(
@@ -78,7 +89,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
           ReconcilerKeys.locateSlotTask(transaction, key).delete(transaction);
           WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, view.getSlot(file.name()));
         };
-    var discardedChanges = new ChangeBatch(context.index());
+    var discardedChanges = new ChangeBatch(index);
     return new Relocation(view, files, discardedChanges, deleteTask)
         .run()
         .thenApply(
@@ -114,7 +125,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
     /** Within the lag bound of a direct overwrite, a copy could still read the replaced version. */
     private boolean hasSettledSource(PendingSlot file) {
       return !occupiesNaturalKey(file)
-          || context.isSettled(
+          || clock.isSettled(
               view.directory().getRenameSecond(view.getSlot(file.name()).getEntry()));
     }
 
@@ -123,8 +134,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       if (candidates.isEmpty()) {
         return completedFuture(List.of());
       }
-      return context
-          .rows()
+      return rowFinder
           .isPrefixLocked(view.prefix())
           .thenCompose(locked -> locked ? completedFuture(List.of()) : claimFreeKeys());
     }
@@ -134,15 +144,14 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
           .filter(key -> !StoreProbe.isWithinKeyLimit(key))
           .forEach(key -> rejectCopy(key, Problems.describeLongKey(key)));
       return deferEarlySuccessFile()
-          .thenCompose(unused -> context.rows().findOwned(candidates.keySet()))
+          .thenCompose(unused -> rowFinder.findOwned(candidates.keySet()))
           .thenAccept(owned -> owned.keySet().forEach(this::deferCopy))
           .thenCompose(unused -> claimAbsentKeys());
     }
 
     private CompletableFuture<List<ClaimAttempt>> claimAbsentKeys() {
-      long observedNanos = context.scheduler().nanoTime();
-      return context
-          .probe()
+      long observedNanos = scheduler.nanoTime();
+      return probe
           .observeKeys(view.prefix(), candidates.keySet())
           .thenCompose(
               observation -> {
@@ -184,8 +193,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       if (blockedTimestamp == 0) {
         changes.replaceRow(
             file.row(), file.task().toBuilder().setBlockedTimestamp(view.timestamp()).build());
-      } else if (view.timestamp() - blockedTimestamp
-          > context.config().getDeleteDuration().toNanos()) {
+      } else if (view.timestamp() - blockedTimestamp > config.getDeleteDuration().toNanos()) {
         moveToStagingKey(file);
       }
     }
@@ -195,7 +203,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
       if (occupiesNaturalKey(file)) {
         moveToStagingKey(file);
       } else {
-        file.reportProblem(context, changes, problem);
+        file.reportProblem(recorder, changes, problem);
       }
     }
 
@@ -206,17 +214,15 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
 
     private void moveToStagingKey(PendingSlot file) {
       addAttempt(
-          new StagingKeys(context.config().incarnation())
+          new StagingKeys(config.incarnation())
               .createUnleasedKey(
-                  CopyOrigin.ofFile(view.getSlot(file.name()).getEntry()),
-                  context.scheduler().getRandom()),
+                  CopyOrigin.ofFile(view.getSlot(file.name()).getEntry()), scheduler.getRandom()),
           file);
     }
 
     private void addAttempt(String key, PendingSlot file) {
       attempts.add(
-          ClaimAttempt.createWrite(
-              context,
+          sender.createWrite(
               view,
               file.name(),
               key,
@@ -230,7 +236,7 @@ record Relocator(ReconcilerContext context, ClaimSender sender) {
   /** Returns whether the subtree's files up to {@code latestMillis} are at their natural keys. */
   private CompletableFuture<Boolean> areFilesAtNaturalKeys(
       long directoryId, String prefix, long latestMillis) {
-    return context.scanSlots(
+    return views.scanSlots(
         directoryId,
         /* tombstones= */ false,
         OUTPUT_CHECK_PAGE_SIZE,

@@ -1,5 +1,8 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Scheduler;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.Slot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,13 +16,16 @@ import java.util.concurrent.CompletableFuture;
  * not been rewritten, so a concurrent change keeps its own task. A blocked task is left unchanged.
  */
 record SlotTaskRunner(
-    ReconcilerContext context,
+    Scheduler scheduler,
+    Index index,
+    DirectoryViewReader views,
+    ConcurrencyLimiter directoryLimiter,
     Relocator relocator,
     Pruner pruner,
     DirectoryMarkerReconciler markers,
     DirectChanges directChanges) {
   CompletableFuture<Void> runTasks(List<StoredRow> rows) {
-    return context.forEachGroup(
+    return directoryLimiter.runGroups(
         rows, row -> ReconcilerKeys.getSlotKey(row).directoryId(), this::runDirectoryTasks);
   }
 
@@ -29,7 +35,7 @@ record SlotTaskRunner(
     rows.stream()
         .map(PendingSlot::parse)
         .forEach(pending -> tasks.putIfAbsent(pending.name(), pending));
-    return context
+    return views
         .readDirectory(directoryId, tasks.keySet())
         .thenComposeAsync(
             view -> {
@@ -39,15 +45,15 @@ record SlotTaskRunner(
                     .reconcileMarkers(view.get(), tasks.remove(ReconcilerKeys.MARKER_NAME))
                     .thenCompose(unused -> routeTasks(view.get(), tasks.values()));
               }
-              var changes = new ChangeBatch(context.index());
+              var changes = new ChangeBatch(index);
               rows.forEach(changes::deleteRow);
               return changes.commit();
             },
-            context.scheduler());
+            scheduler);
   }
 
   private CompletableFuture<Void> routeTasks(DirectoryView view, Collection<PendingSlot> tasks) {
-    var changes = new ChangeBatch(context.index(), view::requireUnmoved);
+    var changes = new ChangeBatch(index, view::requireUnmoved);
     List<PendingSlot> tombstones = new ArrayList<>();
     List<PendingSlot> filesToCopy = new ArrayList<>();
     List<PendingSlot> suspects = new ArrayList<>();

@@ -7,9 +7,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.index.coordinator.Index;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -32,13 +35,24 @@ import java.util.stream.Stream;
  * Neither fact depends on the lag bound.
  */
 record StagingCollector(
-    ReconcilerContext context, LeaseService leases, ObjectWriter writer, StagingKeys stagingKeys) {
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    StoreProbe probe,
+    ReconcilerMonitor monitor,
+    ConcurrencyLimiter scanLimiter,
+    LeaseService leases,
+    ObjectWriter writer,
+    StagingKeys stagingKeys) {
   private static final int MAX_SWEPT_KEYS_PER_LAG_BOUND = 200_000;
 
   private record Release(StoredRow row, Map<String, String> etags) {}
 
   CompletableFuture<Void> revokeLeases(List<StoredRow> expiredLeases) {
-    var changes = new ChangeBatch(context.index());
+    var changes = new ChangeBatch(index);
     expiredLeases.forEach(
         lease -> changes.add(lease, transaction -> LeaseService.revokeLease(transaction, lease)));
     return changes.commit();
@@ -50,7 +64,7 @@ record StagingCollector(
     return Futures.runAll(
         ChangeBatch.partitionByWeight(
             releases, release -> release.etags().size(), ObjectStore.MAX_KEYS_PER_REQUEST),
-        batch -> context.scanLimiter().run(() -> deleteBatch(batch)));
+        batch -> scanLimiter.run(() -> deleteBatch(batch)));
   }
 
   private CompletableFuture<Void> deleteBatch(List<Release> releases) {
@@ -67,20 +81,19 @@ record StagingCollector(
         .thenCompose(this::deleteObjects)
         .thenComposeAsync(
             deletedKeys ->
-                context
-                    .rows()
+                rowFinder
                     .findOwnershipRows(
                         List.copyOf(deletedKeys),
                         Function.identity(),
                         key -> requireNonNull(likelyPartitions.get(key)))
                     .thenCompose(
                         owners -> {
-                          var changes = new ChangeBatch(context.index());
+                          var changes = new ChangeBatch(index);
                           releases.forEach(
                               release -> endRelease(release, deletedKeys, owners, changes));
                           return changes.commit();
                         }),
-            context.scheduler());
+            scheduler);
   }
 
   private CompletableFuture<List<String>> findDeletable(Set<String> keys) {
@@ -126,24 +139,20 @@ record StagingCollector(
               .flatMap(key -> Stream.ofNullable(owners.get(key)))
               .forEach(owner -> owner.address().delete(transaction));
           if (deletedKeys.size() < release.etags().size()) {
-            context
-                .recorder()
-                .releaseObjects(
-                    transaction,
-                    release.row().address().partition(),
-                    Maps.filterKeys(release.etags(), key -> !deletedKeys.contains(key)));
+            recorder.releaseObjects(
+                transaction,
+                release.row().address().partition(),
+                Maps.filterKeys(release.etags(), key -> !deletedKeys.contains(key)));
           }
         },
         () ->
-            context
-                .monitor()
-                .countEvents(ReconcilerMonitor.Event.DELETED_STAGING_OBJECT, deletedKeys.size()));
+            monitor.countEvents(
+                ReconcilerMonitor.Event.DELETED_STAGING_OBJECT, deletedKeys.size()));
   }
 
   /** Deletes the objects and aborts the multipart uploads whose commit never arrived. */
   CompletableFuture<Void> sweepAbandoned() {
-    return context
-        .probe()
+    return probe
         .listObjects(
             StagingKeys.PREFIX,
             objects ->
@@ -162,14 +171,8 @@ record StagingCollector(
 
   /** Under load there are millions of staging objects, and nearly all are committed. */
   private CompletableFuture<Void> paceSweep(int keyCount) {
-    return context
-        .scheduler()
-        .sleep(
-            context
-                .config()
-                .lagBound()
-                .multipliedBy(keyCount)
-                .dividedBy(MAX_SWEPT_KEYS_PER_LAG_BOUND));
+    return scheduler.sleep(
+        config.lagBound().multipliedBy(keyCount).dividedBy(MAX_SWEPT_KEYS_PER_LAG_BOUND));
   }
 
   /** Returns those of the sorted {@code keys} whose lease is revoked, in the same order. */
@@ -183,8 +186,7 @@ record StagingCollector(
               leaseId ->
                   keysByLease.computeIfAbsent(leaseId, unused -> new ArrayList<>()).add(key));
     }
-    return context
-        .index()
+    return index
         .takeTimestamp()
         .thenCompose(
             timestamp ->
@@ -203,10 +205,9 @@ record StagingCollector(
     }
     Map<ByteString, String> unowned =
         new LinkedHashMap<>(Maps.uniqueIndex(keys, ReconcilerKeys::getOwnedKey));
-    return context
-        .rows()
+    return rowFinder
         .scanRows(
-            context.rowKeys().getPartitions(),
+            rowKeys.getPartitions(),
             ReconcilerKeys.getOwnedKey(Collections.min(keys)),
             RowFinder.getSuccessor(ReconcilerKeys.getOwnedKey(Collections.max(keys))),
             page -> {

@@ -52,16 +52,17 @@ final class StoreClock {
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final Duration margin;
+  private final long lagSeconds;
   private @Nullable CompletableFuture<Instant> reading;
   private long requestedNanos;
   private volatile long lastEpochSecond;
   private volatile @Nullable Bounds bounds;
 
-  /** {@code margin} is the largest difference between the clocks of the store's servers. */
-  StoreClock(Scheduler scheduler, ObjectStore store, Duration margin) {
+  StoreClock(Scheduler scheduler, ObjectStore store, ReconcilerConfig config) {
     this.scheduler = scheduler;
     this.store = store;
-    this.margin = margin;
+    this.margin = config.clockMargin();
+    this.lagSeconds = config.getLagSeconds();
   }
 
   /** Returns a time that the store's clock has reached. Callers of a short interval share it. */
@@ -131,5 +132,10 @@ final class StoreClock {
     return new StoreTime(
         Math.floorDiv(now.lowerNanos - margin.toNanos(), NANOS_PER_SECOND),
         Math.floorDiv(now.upperNanos + margin.toNanos(), NANOS_PER_SECOND));
+  }
+
+  /** Returns whether the store shows every write that it dates up to {@code epochSecond}. */
+  boolean isSettled(long epochSecond) {
+    return estimateTime().earliestSecond() > epochSecond + lagSeconds;
   }
 }

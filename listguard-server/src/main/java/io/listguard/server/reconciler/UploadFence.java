@@ -3,7 +3,11 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.reconciler.proto.Claim;
 import java.time.Instant;
 import java.util.List;
@@ -18,7 +22,17 @@ import java.util.concurrent.CompletableFuture;
  * upload. That also covers a completion that took effect just before. An acknowledged completion
  * has ended its upload, and the uploads of earlier attempts were fenced before it was sent.
  */
-record UploadFence(ReconcilerContext context, ObjectWriter writer) {
+record UploadFence(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    ObjectStore store,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    StoreProbe probe,
+    ReconcilerMonitor monitor,
+    ConcurrencyLimiter directoryLimiter,
+    ObjectWriter writer) {
   static boolean isRequired(Claim claim) {
     return claim.hasWrite() && !claim.getAcknowledged() && !claim.getFenced();
   }
@@ -27,11 +41,7 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
   CompletableFuture<Void> fenceClaims(List<StoredRow> rows) {
     return Futures.runAll(
         rows,
-        row ->
-            context
-                .directoryLimiter()
-                .run(() -> fenceRow(row))
-                .exceptionally(context.monitor()::reportFailure));
+        row -> directoryLimiter.run(() -> fenceRow(row)).exceptionally(monitor::reportFailure));
   }
 
   private CompletableFuture<Void> fenceRow(StoredRow row) {
@@ -39,14 +49,13 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
     return Futures.runAll(
             Maps.filterValues(claims, UploadFence::isRequired).keySet(), this::abortUploads)
         // StoreClock could return a reading from before the abort.
-        .thenCompose(unused -> context.store().readClock())
+        .thenCompose(unused -> store.readClock())
         .thenComposeAsync(
             now -> {
               StoredRow fenced =
                   ClaimRows.createRow(
-                      context.rowKeys(),
-                      Maps.transformValues(claims, claim -> markFenced(claim, now)));
-              var changes = new ChangeBatch(context.index());
+                      rowKeys, Maps.transformValues(claims, claim -> markFenced(claim, now)));
+              var changes = new ChangeBatch(index);
               changes.add(
                   row,
                   transaction -> {
@@ -55,13 +64,12 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
                   });
               return changes.commit();
             },
-            context.scheduler());
+            scheduler);
   }
 
   /** Each key has its own listing, because MinIO lists uploads only for an exact key. */
   private CompletableFuture<Void> abortUploads(String key) {
-    return context
-        .probe()
+    return probe
         .limiter()
         .run(
             () ->
@@ -74,7 +82,7 @@ record UploadFence(ReconcilerContext context, ObjectWriter writer) {
         .setFenced(true)
         // The reading is rounded down.
         .setDeadlineEpochSecond(now.getEpochSecond() + 1)
-        .setDueTimestamp(context.recorder().getDueTimestamp(context.config().getVisibilityDelay()))
+        .setDueTimestamp(recorder.getDueTimestamp(config.getVisibilityDelay()))
         .build();
   }
 }

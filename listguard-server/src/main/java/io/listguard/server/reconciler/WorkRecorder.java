@@ -275,7 +275,7 @@ record WorkRecorder(
                 .computeIfAbsent(
                     new Group(transaction.getPartition(slot), ReconcilerKeys.getParentPrefix(key)),
                     unused -> new LinkedHashMap<>())
-                .put(key, natural ? getObjectEtag(released.file()) : "");
+                .put(key, natural ? StoreView.getObjectEtag(released.file()) : "");
             if (natural) {
               versions.put(key, released.versions());
             }
@@ -323,10 +323,6 @@ record WorkRecorder(
     etags.put(ReconcilerKeys.getObjectKey(row), released.getEtag());
     etags.putAll(released.getSiblingEtagsMap());
     return etags;
-  }
-
-  static String getObjectEtag(FileEntry file) {
-    return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
   }
 
   long getDueTimestamp(Duration delay) {

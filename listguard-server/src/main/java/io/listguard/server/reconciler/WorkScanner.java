@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.KeyBuilder;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -57,17 +58,29 @@ final class WorkScanner {
     }
   }
 
-  private final ReconcilerContext context;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final RowFinder rowFinder;
+  private final ReconcilerMonitor monitor;
   private final IntPredicate leadsPartition;
   private final Map<QueuePartition, QueuePartitionScanner> scanners = new LinkedHashMap<>();
 
   /** Creates the scanner of the queue partitions that the partitions in {@code drivers} drive. */
   WorkScanner(
-      ReconcilerContext context,
+      ReconcilerConfig config,
+      Index index,
+      ReconcilerKeys rowKeys,
+      RowFinder rowFinder,
+      ReconcilerMonitor monitor,
       List<Integer> ownerPartitions,
       IntPredicate leadsPartition,
       Map<WorkQueue, Handler> handlers) {
-    this.context = context;
+    this.config = config;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.rowFinder = rowFinder;
+    this.monitor = monitor;
     this.leadsPartition = leadsPartition;
     new EnumMap<>(handlers)
         .forEach(
@@ -76,7 +89,15 @@ final class WorkScanner {
                 var queuePartition = new QueuePartition(queue, ownerPartition);
                 scanners.put(
                     queuePartition,
-                    new QueuePartitionScanner(context, queuePartition, leadsPartition, handler));
+                    new QueuePartitionScanner(
+                        config,
+                        index,
+                        rowKeys,
+                        rowFinder,
+                        monitor,
+                        queuePartition,
+                        leadsPartition,
+                        handler));
               }
             });
   }
@@ -86,14 +107,14 @@ final class WorkScanner {
     scanners.forEach(
         (queuePartition, scanner) -> {
           if (!leadsPartition.test(queuePartition.ownerPartition())) {
-            context.monitor().recordScan(queuePartition, new ScanSummary());
+            monitor.recordScan(queuePartition, new ScanSummary());
           } else if (!scanner.isRunning()) {
             idle.put(queuePartition, scanner);
           }
         });
     return idle.isEmpty()
         ? completedFuture(null)
-        : context.index().takeTimestamp().thenCompose(timestamp -> startScans(idle, timestamp));
+        : index.takeTimestamp().thenCompose(timestamp -> startScans(idle, timestamp));
   }
 
   /** One request per partition finds which queue partitions have rows in it. */
@@ -109,8 +130,7 @@ final class WorkScanner {
           }
         });
     return Futures.runAll(
-            context.rowKeys().getPartitions(),
-            partition -> probePartition(partition, occupiedPartitions))
+            rowKeys.getPartitions(), partition -> probePartition(partition, occupiedPartitions))
         .whenComplete(
             (unused, failure) ->
                 occupiedPartitions.forEach(
@@ -131,8 +151,7 @@ final class WorkScanner {
     if (queuePartitions.isEmpty()) {
       return completedFuture(null);
     }
-    return context
-        .rows()
+    return rowFinder
         .findFirstRows(
             partition,
             Maps.toMap(

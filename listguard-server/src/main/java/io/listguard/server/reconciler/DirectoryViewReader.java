@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
-import com.google.common.collect.Multimaps;
-import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
-import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.coordinator.Index;
-import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
@@ -28,55 +25,25 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * What the reconciler's stages share on one node.
- *
- * @param lastPaths where each directory was last found, by directory id
- * @param directoryLimiter bounds the directories and prefixes that are being handled
- * @param scanLimiter bounds the directories that are being scanned, each a page at a time
- * @param adoptionLimiter bounds the entries that imports are committing, and so the delay of
- *     foreground writes
- */
-record ReconcilerContext(
-    Scheduler scheduler,
-    ReconcilerConfig config,
-    NamespaceService namespace,
-    Index index,
-    ObjectStore store,
-    ReconcilerKeys rowKeys,
-    WorkRecorder recorder,
-    RowFinder rows,
-    StoreProbe probe,
-    StoreClock clock,
-    ReconcilerMonitor monitor,
-    RetainedTombstones retained,
-    StoreFilter filter,
-    HiddenObjectRegistry hiddenObjects,
-    Cache<Long, NamespacePath> lastPaths,
-    ConcurrencyLimiter directoryLimiter,
-    ConcurrencyLimiter scanLimiter,
-    ConcurrencyLimiter adoptionLimiter) {
+/** Reads directories by id, each time at a new timestamp. */
+final class DirectoryViewReader {
   private static final int SLOT_PAGE_SIZE = 4096;
+  private static final int MAX_CACHED_PATHS = 50_000;
 
-  /** Groups {@code items} by directory or prefix, and runs {@code action} on each group. */
-  <K, T> CompletableFuture<Void> forEachGroup(
-      Collection<T> items,
-      Function<T, K> classifier,
-      BiFunction<K, List<T>, CompletableFuture<Void>> action) {
-    return Futures.runAll(
-        Multimaps.asMap(Multimaps.index(items, classifier::apply)).entrySet(),
-        group -> directoryLimiter.run(() -> action.apply(group.getKey(), group.getValue())));
-  }
+  private final Scheduler scheduler;
+  private final NamespaceService namespace;
+  private final Index index;
 
-  /** Deletes the {@code row} of a task together with {@code change}, unless the row has changed. */
-  CompletableFuture<Void> finishTask(StoredRow row, Consumer<Transaction> change) {
-    var changes = new ChangeBatch(index, change);
-    changes.deleteRow(row);
-    return changes.commit();
+  /** Where each directory was last found, by directory id. */
+  private final Cache<Long, NamespacePath> lastPaths =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build();
+
+  DirectoryViewReader(Scheduler scheduler, NamespaceService namespace) {
+    this.scheduler = scheduler;
+    this.namespace = namespace;
+    this.index = namespace.getIndex();
   }
 
   /** Reads a directory's path and slots at a new timestamp. Returns nothing if it is deleted. */
@@ -179,10 +146,5 @@ record ReconcilerContext(
                         },
                         scheduler))
         .thenApply(unused -> accepted.get());
-  }
-
-  /** Returns whether the store shows every write that it dates up to {@code epochSecond}. */
-  boolean isSettled(long epochSecond) {
-    return clock().estimateTime().earliestSecond() > epochSecond + config().getLagSeconds();
   }
 }
