@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.wire.Finding;
-import io.listguard.server.reconciler.Fsck;
+import io.listguard.server.inspection.Fsck;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

@@ -33,6 +33,15 @@ class ArchitectureTest {
           "server.index.partition",
           "server.namespace",
           "server.listing",
+          "server.bucket.rows",
+          "server.bucket.queue",
+          "server.bucket.read",
+          "server.bucket.marker",
+          "server.bucket.write",
+          "server.upload",
+          "server.ownership",
+          "server.importer",
+          "server.inspection",
           "server.reconciler",
           "server.rpc",
           "server.admin",
@@ -76,7 +85,16 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             toPatterns(
-                List.of("server.index", "server.namespace", "server.listing", "server.reconciler")))
+                List.of(
+                    "server.index",
+                    "server.namespace",
+                    "server.listing",
+                    "server.bucket",
+                    "server.upload",
+                    "server.ownership",
+                    "server.importer",
+                    "server.inspection",
+                    "server.reconciler")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

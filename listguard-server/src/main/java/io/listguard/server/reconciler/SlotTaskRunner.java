@@ -2,8 +2,18 @@ package io.listguard.server.reconciler;
 
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Scheduler;
+import io.listguard.server.bucket.queue.PendingSlot;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
+import io.listguard.server.reconciler.copy.Relocator;
+import io.listguard.server.reconciler.prune.Pruner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -61,7 +71,7 @@ record SlotTaskRunner(
       Slot slot = view.getSlot(pending.name());
       if (slot.hasTombstone()) {
         tombstones.add(pending);
-      } else if (Relocator.needsCopy(slot.getEntry(), view.prefix() + pending.name())) {
+      } else if (DirectoryView.needsCopy(slot.getEntry(), view.prefix() + pending.name())) {
         filesToCopy.add(pending);
       } else if (slot.getEntry().hasFile()
           && (slot.getVersion() == pending.task().getSuspectVersion()

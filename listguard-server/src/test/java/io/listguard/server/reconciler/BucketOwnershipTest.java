@@ -12,6 +12,8 @@ import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.backup.Restore;
+import io.listguard.server.ownership.BucketOwnership;
+import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.testing.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;

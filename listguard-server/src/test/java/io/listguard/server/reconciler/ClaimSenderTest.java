@@ -3,6 +3,9 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.Setting;
+import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.simulator.SimulatorSettings;

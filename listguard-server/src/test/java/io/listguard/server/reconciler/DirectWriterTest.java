@@ -15,6 +15,7 @@ import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.UnlistedDelete;
+import io.listguard.server.bucket.queue.Problems;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;

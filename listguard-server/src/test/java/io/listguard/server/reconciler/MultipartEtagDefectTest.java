@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.objectstore.CopySource;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.server.reconciler.proto.Claim;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.write.MultipartEtagDefect;
 import io.listguard.simulator.SimulatorSettings;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

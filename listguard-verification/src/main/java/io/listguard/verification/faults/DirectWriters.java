@@ -6,7 +6,7 @@ import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.server.NodeSettings;
-import io.listguard.server.reconciler.Fsck;
+import io.listguard.server.inspection.Fsck;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.DeleteRaceChecker;
 import io.listguard.verification.history.DirectWriteModel;

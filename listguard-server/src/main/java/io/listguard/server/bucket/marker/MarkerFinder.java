@@ -1,0 +1,76 @@
+package io.listguard.server.bucket.marker;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.proto.Marker;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.IndexedDirectory;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Finds the markers of directories, in the index and in the store. */
+public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter) {
+  private static final String EMPTY_CONTENT_ETAG = "d41d8cd98f00b204e9800998ecf8427e";
+
+  /** Returns whether a removal of {@code kind} must leave {@code marker} in the bucket. */
+  public static boolean isProtected(Marker marker, Removal.Kind kind) {
+    boolean hasContent =
+        marker.hasLength() ? marker.getLength() > 0 : !marker.getEtag().equals(EMPTY_CONTENT_ETAG);
+    return marker.getAdopted()
+        && (kind == Removal.Kind.EMPTIED_PARENT
+            || (kind == Removal.Kind.EMPTY_DIRECTORY && hasContent));
+  }
+
+  public static Marker.Builder describeMarker(ObjectSummary object) {
+    return Marker.newBuilder()
+        .setEtag(object.etag())
+        .setLength(object.size())
+        .setEpochSecond(object.lastModified().getEpochSecond());
+  }
+
+  /** Returns the directory's marker rows and, if it is merged, the markers that it would adopt. */
+  public CompletableFuture<List<Marker>> findMarkers(IndexedDirectory directory, long timestamp) {
+    long id = directory.getId();
+    return rows.index()
+        .getDirectories()
+        .isMerged(id, timestamp)
+        .thenCompose(
+            merged ->
+                merged
+                    ? findUnowned(directory.getBackingPrefix(), directory.getCutoffSecond())
+                    : completedFuture(List.of()))
+        .thenCombine(
+            rows.readMarkers(id),
+            (unowned, indexed) ->
+                Stream.concat(
+                        unowned.stream()
+                            .map(object -> describeMarker(object).setAdopted(true).build()),
+                        indexed.stream().map(row -> row.parse(Marker.parser())))
+                    .toList());
+  }
+
+  /**
+   * Returns the markers of {@code prefix} that another producer wrote up to {@code cutoffSecond}.
+   */
+  public CompletableFuture<List<ObjectSummary>> findUnowned(String prefix, long cutoffSecond) {
+    List<String> keys = MarkerRows.getMarkerKeys(prefix);
+    long since = rows.index().getLatestTimestamp();
+    return rows.findOwned(keys)
+        .thenCompose(
+            owned ->
+                Futures.mapAll(
+                    keys.stream().filter(key -> !owned.containsKey(key)).toList(),
+                    probe::findObject))
+        .thenCompose(
+            found ->
+                filter.filterObjects(
+                    found.stream().flatMap(Optional::stream).toList(), cutoffSecond, since));
+  }
+}

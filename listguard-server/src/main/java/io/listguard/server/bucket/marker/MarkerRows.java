@@ -1,0 +1,69 @@
+package io.listguard.server.bucket.marker;
+
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.bucket.proto.Marker;
+import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
+import java.util.List;
+import java.util.Map;
+
+/** The rows that record the marker objects of a directory. */
+public final class MarkerRows {
+  private MarkerRows() {}
+
+  /** Returns the keys at which a directory with {@code prefix} can have a marker. */
+  public static List<String> getMarkerKeys(String prefix) {
+    return prefix.isEmpty()
+        ? List.of()
+        : List.of(
+            prefix, prefix.substring(0, prefix.length() - 1) + DirectoryMarkers.LEGACY_SUFFIX);
+  }
+
+  public static void adoptMarker(
+      Transaction transaction,
+      ReconcilerKeys rowKeys,
+      long directoryId,
+      String key,
+      Marker.Builder marker) {
+    rowKeys.locateOwnershipRow(key).putEmpty(transaction);
+    ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
+  }
+
+  /** Also releases any other version that is dated before {@code anyBeforeSecond}. */
+  public static void releaseMarker(
+      Transaction transaction, WorkRecorder recorder, StoredRow marker, long anyBeforeSecond) {
+    marker.delete(transaction);
+    String key = getObjectKey(marker);
+    Marker value = marker.parse(Marker.parser());
+    recorder.releaseObjects(
+        transaction,
+        marker.address().partition(),
+        Map.of(key, value.getEtag()),
+        Map.of(
+            key,
+            ReleasedVersions.newBuilder()
+                .setEpochSecond(value.getEpochSecond())
+                .setAnyBeforeEpochSecond(anyBeforeSecond)
+                .build()));
+  }
+
+  /** Returns {@code marker} as the source of a copy. */
+  public static FileEntry toSource(StoredRow marker) {
+    Marker value = marker.parse(Marker.parser());
+    return FileEntry.newBuilder()
+        .setObjectKey(getObjectKey(marker))
+        .setEtag(value.getEtag())
+        .setObjectEtag(value.getEtag())
+        .setLength(value.getLength())
+        .build();
+  }
+
+  public static String getObjectKey(StoredRow marker) {
+    return Rows.getText(marker.address().key(), 1);
+  }
+}

@@ -1,0 +1,340 @@
+package io.listguard.server.bucket.queue;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.DirectoryTask;
+import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.proto.ReleasedObject;
+import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.proto.RetainedTombstone;
+import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.Removal;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.NamespaceChange;
+import io.listguard.server.namespace.Position;
+import io.listguard.server.namespace.RenameDates;
+import io.listguard.server.namespace.StoreView;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Adds the reconciler's work to the transaction that causes it, without reading anything. */
+public record WorkRecorder(
+    Scheduler scheduler, Index index, ReconcilerKeys rowKeys, ReconcilerConfig config) {
+  private static final List<String> TEMPORARY_NAME_PREFIXES =
+      List.of("_temporary", ".spark-staging", ".hive-staging", "_tmp.");
+
+  public void recordChange(Transaction transaction, NamespaceChange change) {
+    if (change instanceof NamespaceChange.Created created) {
+      Entry entry = created.entry();
+      // A directory such as _temporary outlives its jobs, so its own marker does not wait for them.
+      Duration delay =
+          entry.hasDirectory() && !isInTemporaryDirectory(created.position())
+              ? config.copyDelay()
+              : getCopyDelay(created.position());
+      addSlotTask(transaction, created.position().toSlotKey(), delay);
+      if (entry.hasDirectory()) {
+        var markers =
+            new SlotKey(entry.getDirectory().getDirectoryId(), ReconcilerKeys.MARKER_NAME);
+        addSlotTask(transaction, markers, delay);
+      }
+    } else if (change instanceof NamespaceChange.Adopted adopted) {
+      if (adopted.entry().hasFile()) {
+        rowKeys.locateOwnershipRow(adopted.entry().getFile().getObjectKey()).putEmpty(transaction);
+      }
+    } else if (change instanceof NamespaceChange.Removed removed) {
+      recordRemoval(transaction, removed);
+    } else if (change instanceof NamespaceChange.Moved moved) {
+      recordMove(transaction, moved);
+    }
+  }
+
+  private void recordRemoval(Transaction transaction, NamespaceChange.Removed removed) {
+    Entry entry = removed.entry();
+    SlotKey slot = removed.position().toSlotKey();
+    Removal removal = removed.removal();
+    Position position = removed.position();
+    if (entry.hasFile()) {
+      ReleasedVersions.Builder versions =
+          position.hasKey(entry.getFile().getObjectKey())
+              ? getVersionsBefore(entry, removal.getEarliestEpochSecond())
+                  .setHiddenEpochSecond(removal.getLatestEpochSecond())
+              : getRenamedVersions(entry, position.parent().getRenameDates());
+      releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
+    } else {
+      DirectoryEntry directory = entry.getDirectory();
+      lockBackingPrefix(
+          transaction,
+          directory,
+          position.parent().getCutoffAfterRemoval(directory, removal.getLatestEpochSecond()),
+          Removals.isNonRecursive(removal));
+      addDeletedDirectory(
+          transaction,
+          directory,
+          position.toPath().toPrefix(),
+          removal,
+          position.parent().getRenameDates());
+      retainSubtree(transaction, position, removal);
+    }
+    if (!removed.replaced()) {
+      addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
+    }
+  }
+
+  private void recordMove(Transaction transaction, NamespaceChange.Moved moved) {
+    Entry entry = moved.entry();
+    Duration copyDelay = getCopyDelay(moved.destination());
+    if (mayHaveNaturalKeys(moved.source(), entry)) {
+      copyDelay = Comparators.max(copyDelay, config.getConcurrentWriteDelay());
+    }
+    addSlotTask(transaction, moved.source().toSlotKey(), getPruneDelay(moved.source(), entry));
+    addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
+    if (entry.hasDirectory()) {
+      lockBackingPrefix(transaction, entry.getDirectory());
+      retainSubtree(transaction, moved.source(), moved.removal());
+      addMovedDirectory(
+          transaction, entry.getDirectory(), moved.destination().toPath().toPrefix(), copyDelay);
+    }
+  }
+
+  /** Keeps what a directory's tombstone hides, since the next use of its name replaces the slot. */
+  private void retainSubtree(Transaction transaction, Position position, Removal removal) {
+    if (!Removals.isNonRecursive(removal) && !isInTemporaryDirectory(position)) {
+      rowKeys
+          .locateRetainedAtPath(position.toPath().toPrefix())
+          .put(
+              transaction,
+              RetainedTombstone.newBuilder()
+                  .setEpochSecond(removal.getLatestEpochSecond())
+                  .setCreatedTimestamp(index.getLatestTimestamp())
+                  .setOnlyAtPath(true)
+                  .build());
+    }
+  }
+
+  private Duration getCopyDelay(Position position) {
+    return isTemporaryName(position.name()) || isInTemporaryDirectory(position)
+        ? config.temporaryCopyDelay()
+        : config.copyDelay();
+  }
+
+  private static boolean isInTemporaryDirectory(Position position) {
+    return Iterables.any(position.parent().path().getNames(), WorkRecorder::isTemporaryName);
+  }
+
+  public static boolean isTemporaryName(String name) {
+    for (String prefix : TEMPORARY_NAME_PREFIXES) {
+      if (name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns when a first attempt to prune is likely to succeed. Safety does not depend on it. */
+  private Duration getPruneDelay(Position position, Entry removed) {
+    return mayHaveNaturalKeys(position, removed)
+        ? config.getDeleteDuration()
+        : config.getConcurrentWriteDelay();
+  }
+
+  private static boolean mayHaveNaturalKeys(Position position, Entry entry) {
+    return entry.hasDirectory()
+        ? !isInTemporaryDirectory(position)
+        : StagingKeys.isNaturalKey(entry.getFile().getObjectKey());
+  }
+
+  public SlotTask.Builder createSlotTask(Duration delay) {
+    return SlotTask.newBuilder().setDueTimestamp(getDueTimestamp(delay)).setToken(createToken());
+  }
+
+  public void addSlotTask(Transaction transaction, SlotKey slot, Duration delay) {
+    ReconcilerKeys.locateSlotTask(transaction, slot)
+        .put(transaction, createSlotTask(delay).build());
+  }
+
+  /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
+  public static void deleteTaskFromBeforeSplit(Transaction transaction, SlotKey key, Slot slot) {
+    Layout layout = transaction.getLayout(key.directoryId());
+    if (slot.getVersion() < layout.epoch()
+        && transaction.getPartition(key) != layout.getShardPartition(0)) {
+      transaction.deleteRow(
+          layout.getShardPartition(0), ReconcilerKeys.locateSlotTask(transaction, key).key());
+    }
+  }
+
+  public void addMovedDirectory(
+      Transaction transaction, DirectoryEntry directory, String prefix, Duration delay) {
+    ReconcilerKeys.locateById(Table.MOVED_DIRECTORY, directory.getDirectoryId())
+        .put(transaction, createDirectoryTask(directory, prefix, delay).build());
+  }
+
+  public void addDeletedDirectory(
+      Transaction transaction,
+      DirectoryEntry directory,
+      String prefix,
+      Removal removal,
+      RenameDates parentRenames) {
+    ReconcilerKeys.locateById(Table.DELETED_DIRECTORY, directory.getDirectoryId())
+        .put(
+            transaction,
+            createDirectoryTask(directory, prefix, Duration.ZERO)
+                .setRemoval(removal)
+                .addAllRenameEpochSeconds(parentRenames.descendTo(directory).seconds())
+                .build());
+  }
+
+  private DirectoryTask.Builder createDirectoryTask(
+      DirectoryEntry directory, String prefix, Duration delay) {
+    return DirectoryTask.newBuilder()
+        .setDueTimestamp(getDueTimestamp(delay))
+        .setToken(createToken())
+        .setPrefix(prefix)
+        .setBackingPrefix(directory.getBackingPrefix());
+  }
+
+  /** Locks the backing prefix of a directory that has a cutoff of its own. */
+  public void lockBackingPrefix(Transaction transaction, DirectoryEntry directory) {
+    lockBackingPrefix(
+        transaction, directory, directory.getCutoffEpochSecond(), /* retainsTombstones= */ false);
+  }
+
+  private void lockBackingPrefix(
+      Transaction transaction,
+      DirectoryEntry directory,
+      long cutoffSecond,
+      boolean retainsTombstones) {
+    if (DirectoryIds.isBacked(directory.getDirectoryId())) {
+      var prefixLock =
+          ImportTask.newBuilder()
+              .setDirectoryId(directory.getDirectoryId())
+              .setPrefix(directory.getBackingPrefix())
+              .setCutoffEpochSecond(cutoffSecond)
+              .setRetainsTombstones(retainsTombstones);
+      ReconcilerKeys.locateImport(Table.PREFIX_LOCK, prefixLock.getPrefix(), createToken())
+          .put(transaction, prefixLock.build());
+    }
+  }
+
+  /** A file whose object no entry refers to any more. */
+  public record ReleasedFile(FileEntry file, ReleasedVersions versions) {}
+
+  /** Returns the version of a deleted {@code file}, and any that is dated before {@code second}. */
+  public static ReleasedVersions.Builder getVersionsBefore(Entry file, long second) {
+    return ReleasedVersions.newBuilder()
+        .setEpochSecond(StoreView.getObjectSecond(file))
+        .setAnyBeforeEpochSecond(second);
+  }
+
+  /**
+   * Returns the versions that a rename took from their key, for a {@code file} that is deleted
+   * before its copy.
+   */
+  public static ReleasedVersions.Builder getRenamedVersions(Entry file, RenameDates renames) {
+    return StagingKeys.isNaturalKey(file.getFile().getObjectKey())
+        ? getVersionsBefore(file, renames.findFirstRename(file) + 1)
+        : ReleasedVersions.newBuilder();
+  }
+
+  /**
+   * Returns the versions that the copy of {@code file} preserves. A copy from a natural key has the
+   * attributes of its latest version, so an identical one from before the rename counts too.
+   */
+  public static ReleasedVersions getCopiedVersions(Entry file, IndexedDirectory parent) {
+    boolean natural = StagingKeys.isNaturalKey(file.getFile().getObjectKey());
+    return ReleasedVersions.newBuilder()
+        .setEpochSecond(
+            Math.max(StoreView.getObjectSecond(file), natural ? parent.getRenameSecond(file) : 0))
+        .build();
+  }
+
+  /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */
+  public void releaseFiles(Transaction transaction, Map<SlotKey, ReleasedFile> files) {
+    record Group(int partition, String parentPrefix) {}
+    Map<Group, Map<String, String>> groups = new LinkedHashMap<>();
+    Map<String, ReleasedVersions> versions = new HashMap<>();
+    files.forEach(
+        (slot, released) -> {
+          String key = released.file().getObjectKey();
+          if (!key.isEmpty()) {
+            boolean natural = StagingKeys.isNaturalKey(key);
+            groups
+                .computeIfAbsent(
+                    new Group(transaction.getPartition(slot), ReconcilerKeys.getParentPrefix(key)),
+                    unused -> new LinkedHashMap<>())
+                .put(key, natural ? StoreView.getObjectEtag(released.file()) : "");
+            if (natural) {
+              versions.put(key, released.versions());
+            }
+          }
+        });
+    groups.forEach(
+        (group, etags) -> releaseObjects(transaction, group.partition(), etags, versions));
+  }
+
+  /** Releases staging objects, whose keys have only one version. */
+  public void releaseObjects(Transaction transaction, int partition, Map<String, String> etags) {
+    releaseObjects(transaction, partition, etags, Map.of());
+  }
+
+  /** Writes one row for the sibling objects in {@code etags}, which maps keys to ETags. */
+  public void releaseObjects(
+      Transaction transaction,
+      int partition,
+      Map<String, String> etags,
+      Map<String, ReleasedVersions> versions) {
+    Map.Entry<String, String> first = etags.entrySet().iterator().next();
+    var released =
+        ReleasedObject.newBuilder()
+            .setDueTimestamp(
+                getDueTimestamp(
+                    versions.containsKey(first.getKey())
+                        ? config.getNaturalDeleteDelay()
+                        : config.deleteGrace()))
+            .setEtag(first.getValue());
+    Iterables.skip(etags.entrySet(), 1)
+        .forEach(sibling -> released.putSiblingEtags(sibling.getKey(), sibling.getValue()));
+    for (String key : etags.keySet()) {
+      ReleasedVersions ofKey = versions.get(key);
+      if (ofKey != null) {
+        released.putVersions(ReconcilerKeys.getLastName(key), ofKey);
+      }
+    }
+    rowKeys.locateRelease(partition, first.getKey()).put(transaction, released.build());
+  }
+
+  /** Returns the {@code etags} that {@link #releaseObjects} wrote in {@code row}. */
+  public static Map<String, String> parseReleasedEtags(StoredRow row) {
+    ReleasedObject released = row.parse(ReleasedObject.parser());
+    Map<String, String> etags = new LinkedHashMap<>();
+    etags.put(ReconcilerKeys.getObjectKey(row), released.getEtag());
+    etags.putAll(released.getSiblingEtagsMap());
+    return etags;
+  }
+
+  public long getDueTimestamp(Duration delay) {
+    return index.getLatestTimestamp() + delay.toNanos();
+  }
+
+  public long createToken() {
+    return scheduler.getRandom().nextLong();
+  }
+}

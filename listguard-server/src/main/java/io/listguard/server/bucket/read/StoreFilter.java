@@ -1,0 +1,260 @@
+package io.listguard.server.bucket.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.proto.RetainedTombstone;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.namespace.StoreRecords;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Removes from the store's answers what retained tombstones hide, and what was written after a
+ * directory's cutoff. A common prefix has no date, so a doubtful one is listed until an object in
+ * it passes the filter.
+ */
+public final class StoreFilter {
+  /** Hides no object, and still makes every common prefix doubtful. */
+  public static final long LATEST_CUTOFF = Long.MAX_VALUE;
+
+  private static final int FIRST_PROBE_KEY_COUNT = 8;
+  private static final int MAX_CONCURRENT_PROBES = 128;
+  private static final int MAX_CACHED_PREFIXES = 100_000;
+
+  private record Subtree(String prefix, long cutoffSecond) {}
+
+  /** The retained tombstones that can affect one page. */
+  private record Tombstones(
+      Multimap<String, RetainedTombstone> objects, Multimap<String, RetainedTombstone> prefixes) {
+    /**
+     * A row that a directory's removal wrote would also hide its objects from a listing at an
+     * earlier snapshot. So it counts only for an import, and once a prefix at or above it has been
+     * pruned since, which no such listing outlasts. Until then a slot hides the prefix.
+     */
+    List<RetainedTombstone> findAbove(String key, long cutoffSecond) {
+      if (prefixes.isEmpty()) {
+        return List.of();
+      }
+      List<RetainedTombstone> found = new ArrayList<>();
+      long prunedTimestamp = cutoffSecond == LATEST_CUTOFF ? Long.MAX_VALUE : 0;
+      for (String prefix : ReconcilerKeys.getDirectoryPrefixes(key)) {
+        for (RetainedTombstone tombstone : prefixes.get(prefix)) {
+          if (!tombstone.getOnlyAtPath()) {
+            prunedTimestamp = Math.max(prunedTimestamp, tombstone.getCreatedTimestamp());
+            found.add(tombstone);
+          } else if (tombstone.getCreatedTimestamp() < prunedTimestamp) {
+            found.add(tombstone);
+          }
+        }
+      }
+      return found;
+    }
+  }
+
+  private final ObjectStore store;
+  private final Index index;
+  private final RetainedTombstones retained;
+  private final ReconcilerMonitor monitor;
+  private final KeySightings sightings;
+  private final ConcurrencyLimiter probeLimiter;
+
+  /**
+   * ListGuard deletes nothing under a displaced prefix before the index has taken over from the
+   * store.
+   */
+  private final Cache<Subtree, Boolean> occupiedSubtrees =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
+
+  public StoreFilter(
+      Scheduler scheduler,
+      ObjectStore store,
+      RetainedTombstones retained,
+      ReconcilerMonitor monitor,
+      KeySightings sightings) {
+    this.store = store;
+    this.index = retained.index();
+    this.retained = retained;
+    this.monitor = monitor;
+    this.sightings = sightings;
+    probeLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PROBES);
+  }
+
+  /** See {@link StoreRecords#filterPage}. */
+  public CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since) {
+    if (page.getKeyCount() == 0) {
+      return completedFuture(page);
+    }
+    return findTombstones(page)
+        .thenCompose(
+            tombstones -> {
+              List<ObjectSummary> objects =
+                  page.objects().stream()
+                      .filter(
+                          object ->
+                              precedesCutoff(object, cutoffSecond)
+                                  && !isHidden(object, tombstones, cutoffSecond, since))
+                      .toList();
+              Set<String> emptyPrefixes = ConcurrentHashMap.newKeySet();
+              return Futures.runAll(
+                      page.commonPrefixes().stream()
+                          .filter(
+                              prefix ->
+                                  cutoffSecond != StoreRecords.NO_CUTOFF
+                                      || !tombstones.findAbove(prefix, cutoffSecond).isEmpty())
+                          .toList(),
+                      prefix ->
+                          isOccupied(new Subtree(prefix, cutoffSecond))
+                              .thenAccept(
+                                  occupied -> {
+                                    if (!occupied) {
+                                      emptyPrefixes.add(prefix);
+                                    }
+                                  }))
+                  .thenApply(
+                      unused ->
+                          new ListPage(
+                              objects,
+                              page.commonPrefixes().stream()
+                                  .filter(prefix -> !emptyPrefixes.contains(prefix))
+                                  .toList(),
+                              page.nextContinuationToken()));
+            });
+  }
+
+  public CompletableFuture<List<ObjectSummary>> filterObjects(
+      Collection<ObjectSummary> objects, long cutoffSecond, long since) {
+    return filterPage(new ListPage(List.copyOf(objects), List.of(), null), cutoffSecond, since)
+        .thenApply(ListPage::objects);
+  }
+
+  private CompletableFuture<Tombstones> findTombstones(ListPage page) {
+    Set<String> prefixes = new LinkedHashSet<>();
+    page.streamKeys()
+        .map(ReconcilerKeys::getParentPrefix)
+        .distinct()
+        .forEach(prefix -> prefixes.addAll(ReconcilerKeys.getDirectoryPrefixes(prefix)));
+    return retained
+        .findObjects(Lists.transform(page.objects(), ObjectSummary::key))
+        .thenCombine(retained.findPrefixes(prefixes), Tombstones::new);
+  }
+
+  private static boolean precedesCutoff(ObjectSummary object, long cutoffSecond) {
+    return cutoffSecond == StoreRecords.NO_CUTOFF
+        || object.lastModified().getEpochSecond() <= cutoffSecond;
+  }
+
+  private boolean isHidden(
+      ObjectSummary object, Tombstones tombstones, long cutoffSecond, long since) {
+    if (tombstones.objects().isEmpty() && tombstones.prefixes().isEmpty()) {
+      return false;
+    }
+    Optional<RetainedTombstone> hider =
+        Stream.concat(
+                tombstones.objects().get(object.key()).stream(),
+                tombstones.findAbove(object.key(), cutoffSecond).stream())
+            .filter(
+                tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
+            .filter(
+                tombstone ->
+                    !tombstone.getOnlyAtPath()
+                        || StoreRecords.appliesAtCutoff(tombstone.getEpochSecond(), cutoffSecond))
+            .findFirst();
+    hider.ifPresent(
+        tombstone -> {
+          if (!tombstone.getVerified()) {
+            sightings.addSuspect(object.key());
+          } else if (tombstone.getCreatedTimestamp() <= since) {
+            monitor.reportLagViolation(
+                "the store shows the deleted object '" + object.key() + "' again");
+          }
+        });
+    return hider.isPresent();
+  }
+
+  private CompletableFuture<Boolean> isOccupied(Subtree subtree) {
+    if (occupiedSubtrees.getIfPresent(subtree) != null) {
+      return completedFuture(true);
+    }
+    return hasVisibleObject(subtree.prefix(), subtree.cutoffSecond(), object -> true)
+        .thenApply(
+            occupied -> {
+              if (occupied
+                  && subtree.cutoffSecond() != StoreRecords.NO_CUTOFF
+                  && subtree.cutoffSecond() != LATEST_CUTOFF) {
+                occupiedSubtrees.put(subtree, true);
+              }
+              return occupied;
+            });
+  }
+
+  /** Returns whether an object under {@code prefix} passes the filter and {@code condition}. */
+  public CompletableFuture<Boolean> hasVisibleObject(
+      String prefix, long cutoffSecond, Predicate<ObjectSummary> condition) {
+    return findPage(prefix, cutoffSecond, (shown, visible) -> visible.stream().anyMatch(condition));
+  }
+
+  /**
+   * Returns whether the store shows an object under {@code prefix} that a retained tombstone hides.
+   */
+  public CompletableFuture<Boolean> hasHiddenObject(String prefix) {
+    return findPage(prefix, LATEST_CUTOFF, (shown, visible) -> visible.size() < shown.size());
+  }
+
+  /** Returns whether the store shows any object under {@code prefix}, hidden or not. */
+  public CompletableFuture<Boolean> hasObject(String prefix) {
+    return findPage(prefix, StoreRecords.NO_CUTOFF, (shown, visible) -> !shown.isEmpty());
+  }
+
+  private CompletableFuture<Boolean> findPage(
+      String prefix,
+      long cutoffSecond,
+      BiPredicate<List<ObjectSummary>, List<ObjectSummary>> condition) {
+    if (!StoreProbe.isWithinKeyLimit(prefix)) {
+      return completedFuture(false);
+    }
+    long since = index.getLatestTimestamp();
+    var found = new AtomicBoolean();
+    return ListPages.visit(
+            request ->
+                probeLimiter.run(
+                    () ->
+                        store.listObjects(
+                            request.continuationToken() == null
+                                ? request.withMaxKeys(FIRST_PROBE_KEY_COUNT)
+                                : request)),
+            ListRequest.ofPrefix(prefix),
+            page ->
+                filterObjects(page.objects(), cutoffSecond, since)
+                    .thenApply(
+                        visible -> {
+                          found.set(condition.test(page.objects(), visible));
+                          return !found.get();
+                        }))
+        .thenApply(unused -> found.get());
+  }
+}

@@ -1,0 +1,156 @@
+package io.listguard.server.bucket.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Strings;
+import com.google.common.base.Utf8;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.index.format.Rows;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** Checks many keys with few LIST requests, skipping the ranges between them. */
+public record StoreProbe(
+    Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter, KeySightings sightings) {
+
+  /** A page has this many keys for each target that the previous page covered. */
+  private static final int KEYS_PER_TARGET = 32;
+
+  /** The objects and common prefixes that the store showed. */
+  public record Observation(Map<String, ObjectSummary> objects, Set<String> prefixes) {
+    public boolean contains(String target) {
+      return objects.containsKey(target) || prefixes.contains(target);
+    }
+
+    /** Returns the first of {@link ReconcilerKeys#getKeyForms} that the store showed. */
+    public Optional<String> findShownForm(String key) {
+      return ReconcilerKeys.getKeyForms(key).stream().filter(this::contains).findFirst();
+    }
+  }
+
+  public static boolean isWithinKeyLimit(String key) {
+    return Utf8.encodedLength(key) <= ObjectStore.MAX_KEY_BYTES;
+  }
+
+  /** Returns the greatest key or common prefix of {@code page}, or an empty string. */
+  public static String getLastKey(ListPage page) {
+    return page.streamKeys().max(Rows::compareText).orElse("");
+  }
+
+  /** The future completes on the scheduler. */
+  public CompletableFuture<ListPage> listPage(ListRequest request) {
+    return limiter.run(() -> store.listObjects(request)).thenApplyAsync(page -> page, scheduler);
+  }
+
+  /** Visits every object under {@code prefix}, until {@code visitor} returns false. */
+  public CompletableFuture<Void> listObjects(
+      String prefix, Function<List<ObjectSummary>, CompletableFuture<Boolean>> visitor) {
+    return ListPages.visit(
+        this::listPage, ListRequest.ofPrefix(prefix), page -> visitor.apply(page.objects()));
+  }
+
+  public CompletableFuture<Optional<ObjectHead>> findHead(String key) {
+    return limiter
+        .run(() -> store.headObject(key))
+        .thenApply(Optional::of)
+        .exceptionally(
+            failure -> {
+              if (ObjectStoreException.hasKind(failure, ObjectStoreException.Kind.NOT_FOUND)) {
+                return Optional.empty();
+              }
+              throw new CompletionException(failure);
+            });
+  }
+
+  public CompletableFuture<Optional<ObjectSummary>> findObject(String key) {
+    return observeKeys(ReconcilerKeys.getParentPrefix(key), List.of(key))
+        .thenApply(observation -> Optional.ofNullable(observation.objects().get(key)));
+  }
+
+  /** Looks for every form of each of {@code keys}, which are in the listing of {@code prefix}. */
+  public CompletableFuture<Observation> observeNames(String prefix, List<String> keys) {
+    return observeKeys(
+        prefix, keys.stream().flatMap(key -> ReconcilerKeys.getKeyForms(key).stream()).toList());
+  }
+
+  /** Looks for {@code targets}: keys and common prefixes in the listing of {@code prefix}. */
+  public CompletableFuture<Observation> observeKeys(String prefix, Collection<String> targets) {
+    NavigableSet<String> remaining = new TreeSet<>(Rows::compareText);
+    targets.stream().filter(StoreProbe::isWithinKeyLimit).forEach(remaining::add);
+    var observation = new Observation(new HashMap<>(), new HashSet<>());
+    if (remaining.isEmpty()) {
+      return completedFuture(observation);
+    }
+    String shared = Strings.commonPrefix(remaining.first(), remaining.last());
+    boolean endsInChildPrefix = shared.length() > prefix.length() && shared.endsWith("/");
+    ListRequest first =
+        ListRequest.ofDirectory(endsInChildPrefix ? dropLastCharacter(shared) : shared);
+    Queue<ListRequest> next = new ArrayDeque<>();
+    next.add(skipTo(first, remaining.first()).withMaxKeys(getPageSize(remaining.size())));
+    return Futures.repeatWhile(
+            () ->
+                listPage(next.remove())
+                    .thenApply(
+                        page -> {
+                          page.objects().stream()
+                              .filter(object -> remaining.contains(object.key()))
+                              .forEach(object -> observation.objects().put(object.key(), object));
+                          page.commonPrefixes().stream()
+                              .filter(remaining::contains)
+                              .forEach(observation.prefixes()::add);
+                          page.streamKeys()
+                              .filter(key -> !remaining.contains(key))
+                              .forEach(sightings::addSibling);
+                          String lastKey = getLastKey(page);
+                          Set<String> covered = remaining.headSet(lastKey, true);
+                          ListRequest request = first.withMaxKeys(getPageSize(covered.size()));
+                          covered.clear();
+                          if (remaining.isEmpty() || page.nextContinuationToken() == null) {
+                            return false;
+                          }
+                          ListRequest skipping = skipTo(request, remaining.first());
+                          return next.add(
+                              Rows.compareText(skipping.startAfter(), lastKey) > 0
+                                      && !lastKey.isEmpty()
+                                  ? skipping
+                                  : request.withContinuationToken(page.nextContinuationToken()));
+                        }))
+        .thenApply(unused -> observation);
+  }
+
+  private static int getPageSize(int targetCount) {
+    return targetCount == 0
+        ? ObjectStore.MAX_KEYS_PER_REQUEST
+        : Math.min(targetCount * KEYS_PER_TARGET, ObjectStore.MAX_KEYS_PER_REQUEST);
+  }
+
+  private static ListRequest skipTo(ListRequest request, String target) {
+    return request.withStartAfter(dropLastCharacter(target));
+  }
+
+  private static String dropLastCharacter(String text) {
+    return text.substring(0, text.offsetByCodePoints(text.length(), -1));
+  }
+}

@@ -1,0 +1,65 @@
+package io.listguard.server.bucket.rows;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.index.format.Rows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The encoding of claims. Claims on sibling keys that are made together share one row and one
+ * deadline. The row is stored under the lowest key, and is only ever replaced as a whole.
+ */
+public final class ClaimRows {
+  private ClaimRows() {}
+
+  /** Returns the row for {@code claims}, whose keys have the same parent prefix. */
+  public static StoredRow createRow(ReconcilerKeys rowKeys, Map<String, Claim> claims) {
+    String firstKey = Collections.min(claims.keySet(), Rows::compareText);
+    int prefixLength = ReconcilerKeys.getParentPrefix(firstKey).length();
+    Claim.Builder first = requireNonNull(claims.get(firstKey)).toBuilder();
+    claims.forEach(
+        (key, claim) -> {
+          if (!key.equals(firstKey)) {
+            first.putSiblings(key.substring(prefixLength), claim);
+          }
+        });
+    return new StoredRow(rowKeys.locateClaim(firstKey), first.build().toByteString());
+  }
+
+  /** Returns the claims of {@code row} by object key. */
+  public static Map<String, Claim> parseClaims(StoredRow row) {
+    Claim first = row.parse(Claim.parser());
+    String firstKey = ReconcilerKeys.getObjectKey(row);
+    String prefix = ReconcilerKeys.getParentPrefix(firstKey);
+    Map<String, Claim> claims = new LinkedHashMap<>();
+    claims.put(firstKey, first.toBuilder().clearSiblings().build());
+    first.getSiblingsMap().forEach((name, claim) -> claims.put(prefix + name, claim));
+    return claims;
+  }
+
+  /** Scans the claims of the siblings of {@code key} for its own. */
+  public static CompletableFuture<Optional<Claim>> findClaim(RowFinder rows, String key) {
+    RowAddress address = rows.rowKeys().locateClaim(key);
+    List<Claim> found = new ArrayList<>();
+    return rows.scanRows(
+            List.of(address.partition()),
+            rows.rowKeys().locateClaim(ReconcilerKeys.getParentPrefix(key)).key(),
+            RowFinder.getSuccessor(address.key()),
+            page -> {
+              page.stream()
+                  .flatMap(row -> Stream.ofNullable(parseClaims(row).get(key)))
+                  .forEach(found::add);
+              return completedFuture(found.isEmpty());
+            })
+        .thenApply(unused -> found.stream().findFirst());
+  }
+}

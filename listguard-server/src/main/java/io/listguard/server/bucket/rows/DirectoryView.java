@@ -1,0 +1,58 @@
+package io.listguard.server.bucket.rows;
+
+import com.google.common.collect.Maps;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.IndexedDirectory;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A live directory and some of its slots at one timestamp.
+ *
+ * @param prefix the prefix of the natural keys of its files
+ */
+public record DirectoryView(
+    IndexedDirectory directory,
+    String prefix,
+    long timestamp,
+    boolean merged,
+    Map<String, Slot> slots) {
+  public static boolean needsCopy(Entry entry, String naturalKey) {
+    return entry.hasFile() && !entry.getFile().getObjectKey().equals(naturalKey);
+  }
+
+  /** Returns this view with {@code page}, which was read later, as its slots. */
+  public DirectoryView withSlots(List<NamedSlot> page) {
+    return new DirectoryView(
+        directory,
+        prefix,
+        timestamp,
+        merged,
+        Maps.transformValues(Maps.uniqueIndex(page, NamedSlot::getName), NamedSlot::getSlot));
+  }
+
+  public Slot getSlot(String name) {
+    return slots.getOrDefault(name, Slot.getDefaultInstance());
+  }
+
+  public SlotKey getSlotKey(String name) {
+    return new SlotKey(directory.getId(), name);
+  }
+
+  /** Returns the prefix of the keys that the directory's tombstones hide. */
+  public String getHiddenPrefix() {
+    return merged ? directory.getBackingPrefix() : prefix;
+  }
+
+  public void requireUnmoved(Transaction transaction) {
+    transaction.requireUnmoved(directory.pathIds(), timestamp);
+  }
+
+  public void requireUnchanged(Transaction transaction, String name) {
+    transaction.requireVersion(getSlotKey(name), getSlot(name).getVersion());
+  }
+}

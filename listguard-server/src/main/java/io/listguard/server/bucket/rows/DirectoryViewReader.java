@@ -1,0 +1,150 @@
+package io.listguard.server.bucket.rows;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Strings;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.PathResolver;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** Reads directories by id, each time at a new timestamp. */
+public final class DirectoryViewReader {
+  private static final int SLOT_PAGE_SIZE = 4096;
+  private static final int MAX_CACHED_PATHS = 50_000;
+
+  private final Scheduler scheduler;
+  private final NamespaceService namespace;
+  private final Index index;
+
+  /** Where each directory was last found, by directory id. */
+  private final Cache<Long, NamespacePath> lastPaths =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_PATHS).executor(Runnable::run).build();
+
+  public DirectoryViewReader(Scheduler scheduler, NamespaceService namespace) {
+    this.scheduler = scheduler;
+    this.namespace = namespace;
+    this.index = namespace.getIndex();
+  }
+
+  /** Reads a directory's path and slots at a new timestamp. Returns nothing if it is deleted. */
+  public CompletableFuture<Optional<DirectoryView>> readDirectory(
+      long directoryId, Collection<String> names) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                findDirectory(directoryId, timestamp)
+                    .thenCompose(
+                        found ->
+                            found.isEmpty()
+                                ? completedFuture(Optional.empty())
+                                : readSlots(found.get(), names, timestamp)));
+  }
+
+  /** The path cache confirms a known path, whereas each parent link costs a request. */
+  private CompletableFuture<Optional<IndexedDirectory>> findDirectory(
+      long directoryId, long timestamp) {
+    NamespacePath lastPath =
+        Objects.requireNonNullElse(lastPaths.getIfPresent(directoryId), NamespacePath.ROOT);
+    PathResolver paths = namespace.getPaths();
+    return paths
+        .locate(lastPath, timestamp)
+        .thenCompose(
+            location ->
+                location instanceof Location.Directory found
+                        && found.directory().getId() == directoryId
+                    ? completedFuture(Optional.of(found.directory()))
+                    : paths.findDirectory(directoryId, timestamp))
+        .thenApply(
+            found -> {
+              found.ifPresentOrElse(
+                  directory -> lastPaths.put(directoryId, directory.path()),
+                  () -> lastPaths.invalidate(directoryId));
+              return found;
+            });
+  }
+
+  public CompletableFuture<Optional<DirectoryView>> readSlots(
+      IndexedDirectory directory, Collection<String> names, long timestamp) {
+    List<String> slotNames =
+        names.stream().filter(name -> !name.equals(ReconcilerKeys.MARKER_NAME)).toList();
+    return index
+        .getDirectories()
+        .getSlots(directory.getId(), slotNames, timestamp, timestamp)
+        .thenApply(
+            read -> {
+              Map<String, Slot> slots = new LinkedHashMap<>();
+              read.slots().forEach(named -> slots.put(named.getName(), named.getSlot()));
+              return Optional.of(
+                  new DirectoryView(
+                      directory, directory.path().toPrefix(), timestamp, read.merged(), slots));
+            });
+  }
+
+  /**
+   * Visits pages of entries or tombstones, each read at a new timestamp, and returns false if
+   * {@code visitor} ended the scan by returning false.
+   */
+  public CompletableFuture<Boolean> scanSlots(
+      long directoryId,
+      boolean tombstones,
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    return scanSlots(directoryId, tombstones, SLOT_PAGE_SIZE, visitor);
+  }
+
+  public CompletableFuture<Boolean> scanSlots(
+      long directoryId,
+      boolean tombstones,
+      int pageSize,
+      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
+    var startAfter = new AtomicReference<>("");
+    var accepted = new AtomicBoolean();
+    return Futures.repeatWhile(
+            () ->
+                index
+                    .takeTimestamp()
+                    .thenCompose(
+                        timestamp ->
+                            index
+                                .getDirectories()
+                                .scanPage(
+                                    directoryId,
+                                    tombstones,
+                                    requireNonNull(startAfter.get()),
+                                    pageSize,
+                                    timestamp))
+                    .thenComposeAsync(
+                        page -> {
+                          startAfter.set(Strings.nullToEmpty(page.resumeAfter()));
+                          return visitor
+                              .apply(page.slots())
+                              .thenApply(
+                                  more -> {
+                                    accepted.set(more);
+                                    return more && page.resumeAfter() != null;
+                                  });
+                        },
+                        scheduler))
+        .thenApply(unused -> accepted.get());
+  }
+}

@@ -1,0 +1,139 @@
+package io.listguard.server.bucket.rows;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
+import io.listguard.server.bucket.proto.RetainedTombstone;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The tombstones that outlive their slots, by object key or prefix. A real store promises no lag
+ * bound, so one clean listing does not prove that it will never show a deleted object again.
+ *
+ * <p>Invariant: a row hides only versions that the store dates up to its own date, so it never
+ * hides a later direct write. It is committed before the slot tombstone that it replaces is
+ * removed.
+ */
+public record RetainedTombstones(Index index, RowFinder rows) {
+  /** Adds the tombstone of an object whose delete claim ends in {@code transaction}. */
+  public void retainClaimed(
+      Transaction transaction, String objectKey, long epochSecond, boolean verified) {
+    rows.rowKeys()
+        .locateRetainedObject(objectKey)
+        .put(transaction, createTombstone(epochSecond).setVerified(verified).build());
+  }
+
+  /** Hides the versions of each object up to its date. Fails with a {@link ConflictException}. */
+  public CompletableFuture<Void> retainObjects(Map<String, Long> secondsByKey) {
+    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedObject, /* onlyAtPath= */ false);
+  }
+
+  /** As {@link #retainObjects}, but not in a directory that has been renamed away from the key. */
+  public CompletableFuture<Void> retainAtPath(Map<String, Long> secondsByKey) {
+    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedAtPath, /* onlyAtPath= */ true);
+  }
+
+  /**
+   * Records that each prefix was removed, so that it is shown only if it has a visible object, and
+   * hides all objects under it up to its date, or up to that of an earlier directory of its name.
+   * Fails with a {@link ConflictException}.
+   *
+   * @param filePrefixes those of removed files, which count only if a directory had their name
+   */
+  public CompletableFuture<Void> retainPrefixes(
+      Map<String, Long> secondsByPrefix, Set<String> filePrefixes) {
+    return rows.findSparseRows(
+            Sets.union(secondsByPrefix.keySet(), filePrefixes),
+            rows.rowKeys()::locateRetainedAtPath)
+        .thenCompose(
+            atPath -> {
+              Map<String, Long> seconds = new LinkedHashMap<>(secondsByPrefix);
+              atPath.forEach(
+                  (prefix, row) -> seconds.merge(prefix, parse(row).getEpochSecond(), Math::max));
+              return retainAll(
+                  seconds, rows.rowKeys()::locateRetainedPrefix, /* onlyAtPath= */ false);
+            });
+  }
+
+  private CompletableFuture<Void> retainAll(
+      Map<String, Long> seconds, Function<String, RowAddress> locator, boolean onlyAtPath) {
+    return rows.findSparseRows(seconds.keySet(), locator)
+        .thenCompose(
+            existing -> {
+              var changes = new ChangeBatch(index);
+              seconds.forEach(
+                  (key, second) -> {
+                    StoredRow row = existing.get(key);
+                    if (row == null) {
+                      RowAddress address = locator.apply(key);
+                      changes.add(
+                          address.partition(),
+                          transaction -> {
+                            address.requireAbsent(transaction);
+                            address.put(
+                                transaction,
+                                createTombstone(second).setOnlyAtPath(onlyAtPath).build());
+                          });
+                    } else {
+                      changes.replaceRow(
+                          row,
+                          createTombstone(Math.max(second, parse(row).getEpochSecond()))
+                              .setOnlyAtPath(onlyAtPath)
+                              .build());
+                    }
+                  });
+              return changes.commitAndCheck();
+            })
+        .thenAccept(
+            committed -> {
+              if (!committed) {
+                throw new ConflictException("A retained tombstone has changed");
+              }
+            });
+  }
+
+  private RetainedTombstone.Builder createTombstone(long epochSecond) {
+    return RetainedTombstone.newBuilder()
+        .setEpochSecond(epochSecond)
+        .setCreatedTimestamp(index.getLatestTimestamp());
+  }
+
+  public CompletableFuture<Multimap<String, RetainedTombstone>> findObjects(
+      Collection<String> keys) {
+    return findAll(keys, rows.rowKeys()::locateRetainedObject);
+  }
+
+  public CompletableFuture<Multimap<String, RetainedTombstone>> findPrefixes(
+      Collection<String> prefixes) {
+    return findAll(prefixes, rows.rowKeys()::locateRetainedPrefix);
+  }
+
+  private CompletableFuture<Multimap<String, RetainedTombstone>> findAll(
+      Collection<String> keys, Function<String, RowAddress> locator) {
+    List<RowAddress> addresses =
+        keys.stream()
+            .flatMap(key -> Stream.of(locator.apply(key), rows.rowKeys().locateRetainedAtPath(key)))
+            .toList();
+    return rows.findSparseRows(addresses, address -> address)
+        .thenApply(
+            found ->
+                found.values().stream()
+                    .collect(
+                        ImmutableListMultimap.toImmutableListMultimap(
+                            ReconcilerKeys::getRetainedKey, RetainedTombstones::parse)));
+  }
+
+  public static RetainedTombstone parse(StoredRow row) {
+    return row.parse(RetainedTombstone.parser());
+  }
+}

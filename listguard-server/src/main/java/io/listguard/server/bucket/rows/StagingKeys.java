@@ -1,0 +1,72 @@
+package io.listguard.server.bucket.rows;
+
+import com.google.common.hash.Hashing;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.StagingKeySuffix;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The format of one cluster's staging keys: {@code .listguard/staging/HASH-CLUSTER-LEASE-SUFFIX},
+ * all in hexadecimal. The hash spreads leases over the store's key ranges.
+ */
+public record StagingKeys(long incarnation) {
+  public static final String PREFIX = NamespacePath.RESERVED_NAME + "/staging/";
+
+  /** The lease id in the keys that the reconciler writes. No lease has it. */
+  private static final long NO_LEASE = 0;
+
+  private static final Pattern FORMAT =
+      Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)" + StagingKeySuffix.PATTERN);
+
+  private static final Pattern UNLEASED_FORMAT =
+      Pattern.compile(".{1,64}-" + NO_LEASE + "-" + StagingKeySuffix.PATTERN);
+
+  public static boolean isStagingKey(String key) {
+    return key.startsWith(PREFIX);
+  }
+
+  public static boolean isNaturalKey(String key) {
+    return !key.isEmpty() && !isStagingKey(key);
+  }
+
+  public String getLeasePrefix(long leaseId) {
+    short hash = (short) Hashing.murmur3_32_fixed().hashLong(leaseId).asInt();
+    return PREFIX
+        + HexFormat.of().toHexDigits(hash)
+        + "-"
+        + Long.toHexString(incarnation)
+        + "-"
+        + Long.toHexString(leaseId)
+        + "-";
+  }
+
+  public String createUnleasedKey(CopyOrigin origin, RandomGenerator random) {
+    return getLeasePrefix(NO_LEASE)
+        + HexFormat.of().toHexDigits(origin.hash())
+        + HexFormat.of().toHexDigits(random.nextInt());
+  }
+
+  /** Returns the hash of the origin in an unleased key of any cluster. */
+  static Optional<Long> parseUnleasedKey(String key) {
+    return isStagingKey(key) && UNLEASED_FORMAT.matcher(key).matches()
+        ? Optional.of(StagingKeySuffix.parseRandomPart(key))
+        : Optional.empty();
+  }
+
+  /** Returns the lease id in {@code key}, or nothing if it is no staging key of this cluster. */
+  public OptionalLong parseLeaseId(String key) {
+    Matcher matcher = FORMAT.matcher(key);
+    if (!matcher.matches()) {
+      return OptionalLong.empty();
+    }
+    long leaseId = Long.parseLong(matcher.group(2), 16);
+    return matcher.group(1).equals(getLeasePrefix(leaseId))
+        ? OptionalLong.of(leaseId)
+        : OptionalLong.empty();
+  }
+}

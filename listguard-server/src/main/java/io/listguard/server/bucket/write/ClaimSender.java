@@ -1,0 +1,312 @@
+package io.listguard.server.bucket.write;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreClock;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.proto.Slot;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The only code that changes natural keys.
+ *
+ * <p>Invariant: a request is sent only after a claim with its deadline is committed, and is signed
+ * so that the store rejects it after that deadline. A paused node can therefore do no harm.
+ */
+public final class ClaimSender {
+  private static final int MAX_WRITES_PER_BATCH = 256;
+  private static final int MAX_WINDOW_DOUBLINGS = 3;
+  private static final long ASSUMED_COPY_BYTES_PER_SECOND = 16 << 20;
+  private static final Duration MAX_WINDOW = ObjectStore.MAX_DEADLINE_DISTANCE.minusMinutes(1);
+
+  /**
+   * Deletes and small copies are sent in sequences that share a permit, which is also held during
+   * the claim's commit.
+   */
+  private static final int MAX_SEQUENCE_LENGTH = 4;
+
+  private static final long MAX_SMALL_FILE_BYTES = 1 << 20;
+
+  /** What the claims of one row have in common. Their windows differ by less than a factor of 2. */
+  private record BatchKey(String parentPrefix, boolean writing, int windowLog2) {}
+
+  /** Committed attempts, and the row of their claims. */
+  private record ClaimedBatch(StoredRow row, List<ClaimAttempt> attempts) {}
+
+  private final Scheduler scheduler;
+  private final ReconcilerConfig config;
+  private final Index index;
+  private final ReconcilerKeys rowKeys;
+  private final WorkRecorder recorder;
+  private final StoreClock clock;
+  private final ReconcilerMonitor monitor;
+  private final ConcurrencyLimiter limiter;
+  private final ObjectWriter writer;
+  private final Duration requestWindow;
+
+  public ClaimSender(
+      Scheduler scheduler,
+      ReconcilerConfig config,
+      Index index,
+      ReconcilerKeys rowKeys,
+      WorkRecorder recorder,
+      StoreClock clock,
+      ReconcilerMonitor monitor,
+      ObjectWriter writer) {
+    this.scheduler = scheduler;
+    this.config = config;
+    this.index = index;
+    this.rowKeys = rowKeys;
+    this.recorder = recorder;
+    this.clock = clock;
+    this.monitor = monitor;
+    this.limiter = new ConcurrencyLimiter(scheduler, config.maxStoreRequests());
+    this.writer = writer;
+    this.requestWindow = config.getRequestWindow();
+  }
+
+  /** Returns the first attempt to write a file, or a marker, at an unowned {@code key}. */
+  public ClaimAttempt createWrite(
+      DirectoryView view, String name, String key, Consumer<Transaction> change) {
+    Slot slot = view.getSlot(name);
+    var write =
+        Claim.Write.newBuilder()
+            .setDirectoryId(view.directory().getId())
+            .setName(name)
+            .setSlotVersion(slot.getVersion());
+    RowAddress owned = rowKeys.locateOwnershipRow(key);
+    return new ClaimAttempt(
+        key,
+        Claim.newBuilder()
+            .setId(CopyOrigin.ofFile(slot.getEntry()).createClaimId(scheduler.getRandom()))
+            .setWrite(write)
+            .build(),
+        slot.getEntry().getFile(),
+        change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
+  }
+
+  /**
+   * Claims keys of one directory, and returns the attempts whose claims were committed. Their
+   * requests continue.
+   *
+   * @param groups each is committed as a whole, and has only writes or only deletes of sibling keys
+   * @param observedNanos when the store was asked about the keys. After a request window nothing is
+   *     claimed, because a direct writer may have written them since.
+   */
+  public CompletableFuture<List<ClaimAttempt>> startAttempts(
+      List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
+    int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, config.maxStoreRequests());
+    List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
+    Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
+        .forEach(
+            (key, similar) ->
+                batches.addAll(
+                    ChangeBatch.partitionByWeight(
+                        similar,
+                        List::size,
+                        key.writing() ? writeBatchSize : ObjectStore.MAX_KEYS_PER_REQUEST)));
+    return Futures.mapAll(batches, batch -> startBatch(batch, observedNanos, precondition))
+        .thenApply(
+            results ->
+                results.stream()
+                    .flatMap(List::stream)
+                    .flatMap(batch -> batch.attempts().stream())
+                    .toList());
+  }
+
+  private BatchKey getBatchKey(ClaimAttempt attempt) {
+    return new BatchKey(
+        ReconcilerKeys.getParentPrefix(attempt.key()),
+        attempt.claim().hasWrite(),
+        LongMath.log2(getWindow(attempt).toSeconds(), RoundingMode.FLOOR));
+  }
+
+  private Duration getWindow(ClaimAttempt attempt) {
+    Duration firstWindow =
+        requestWindow.plusSeconds(attempt.source().getLength() / ASSUMED_COPY_BYTES_PER_SECOND);
+    int doublingCount = Math.min(attempt.claim().getAttemptCount() / 2, MAX_WINDOW_DOUBLINGS);
+    return Comparators.min(firstWindow.multipliedBy(1L << doublingCount), MAX_WINDOW);
+  }
+
+  /** The deadline is chosen after the wait for permits, so that no request expires in a queue. */
+  private CompletableFuture<List<ClaimedBatch>> startBatch(
+      List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
+
+    List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
+    int permitCount = splitIntoSequences(attempts).size();
+    var claims = new ChangeBatch(index, precondition);
+    var claimed = new CompletableFuture<List<ClaimedBatch>>();
+    var results = new ChangeBatch(index);
+    Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
+        batch ->
+            sendAttempts(batch.attempts())
+                .thenAccept(sent -> recordResults(batch.row(), sent, results));
+    Periodic.ignoreResult(
+        limiter
+            .run(
+                permitCount,
+                () -> {
+                  Futures.forward(
+                      Futures.call(clock::readTime)
+                          .thenCompose(
+                              now ->
+                                  scheduler.nanoTime() - observedNanos > requestWindow.toNanos()
+                                      ? CompletableFuture.completedFuture(List.<ClaimedBatch>of())
+                                      : claims.commitTogether(
+                                          groups,
+                                          (part, transaction) ->
+                                              writeClaims(transaction, part, now))),
+                      claimed);
+                  return claimed.thenComposeAsync(
+                      batches -> Futures.runAll(batches, sendRequests), scheduler);
+                })
+            .thenCompose(unused -> results.commit())
+            .exceptionally(monitor::reportFailure));
+    return claimed;
+  }
+
+  private ClaimedBatch writeClaims(
+      Transaction transaction, List<List<ClaimAttempt>> groups, Instant now) {
+    List<ClaimAttempt> planned = groups.stream().flatMap(List::stream).toList();
+    Duration window = Collections.max(Lists.transform(planned, this::getWindow));
+    long deadline = now.plus(window).getEpochSecond();
+    long dueTimestamp = recorder.getDueTimestamp(window.plus(config.getVisibilityDelay()));
+    List<ClaimAttempt> attempts =
+        planned.stream()
+            .map(
+                attempt ->
+                    attempt.withClaim(
+                        attempt.claim().toBuilder()
+                            .setDeadlineEpochSecond(deadline)
+                            .setDueTimestamp(dueTimestamp)
+                            .setAttemptCount(attempt.claim().getAttemptCount() + 1)
+                            .setFenced(
+                                attempt.claim().hasWrite()
+                                    && !writer.isCopiedInParts(attempt.source()))
+                            .clearAcknowledged()))
+            .toList();
+    StoredRow row = createRow(attempts);
+    // An attempt that renews a claim in this row replaces the condition with its own.
+    row.address().requireAbsent(transaction);
+    attempts.forEach(attempt -> attempt.change().accept(transaction));
+    row.put(transaction);
+    return new ClaimedBatch(row, attempts);
+  }
+
+  private StoredRow createRow(List<ClaimAttempt> attempts) {
+    return ClaimRows.createRow(
+        rowKeys,
+        Maps.transformValues(Maps.uniqueIndex(attempts, ClaimAttempt::key), ClaimAttempt::claim));
+  }
+
+  private void recordResults(StoredRow row, List<ClaimAttempt> sent, ChangeBatch results) {
+    ClaimAttempt last = sent.get(sent.size() - 1);
+    if (last.claim().getAcknowledged()) {
+      monitor.reportStoreChange(last.key(), last.claim().hasWrite());
+    }
+    StoredRow updated = createRow(sent);
+    if (!updated.equals(row)) {
+      results.add(
+          row,
+          transaction -> {
+            row.requireUnchanged(transaction);
+            updated.put(transaction);
+          });
+    }
+  }
+
+  /** A row can have more deletes than there are permits, and its sequences are then longer. */
+  private List<List<ClaimAttempt>> splitIntoSequences(List<ClaimAttempt> attempts) {
+    int length =
+        Math.max(
+            MAX_SEQUENCE_LENGTH,
+            IntMath.divide(attempts.size(), config.maxStoreRequests(), RoundingMode.CEILING));
+    return ChangeBatch.partitionByWeight(
+        attempts,
+        attempt -> attempt.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : length,
+        length);
+  }
+
+  /** Returns {@code attempts} with the result of each in its claim. */
+  private CompletableFuture<List<ClaimAttempt>> sendAttempts(List<ClaimAttempt> attempts) {
+    return Futures.mapAll(splitIntoSequences(attempts), this::sendSequence)
+        .thenApply(sequences -> sequences.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<ClaimAttempt>> sendSequence(List<ClaimAttempt> attempts) {
+    List<ClaimAttempt> sent = new ArrayList<>();
+    return Futures.repeatWhile(
+            () ->
+                sendAttempt(attempts.get(sent.size()))
+                    .thenAccept(sent::add)
+                    .thenApply(unused -> sent.size() < attempts.size()))
+        .thenApply(unused -> sent);
+  }
+
+  private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt) {
+    return Futures.call(
+            () ->
+                attempt.claim().hasWrite()
+                    ? writer
+                        .writeObject(attempt)
+                        .thenApply(etag -> acknowledge(attempt).setEtag(etag))
+                    : writer.deleteObject(attempt).thenApply(unused -> acknowledge(attempt)))
+        .handle(
+            (claim, failure) ->
+                failure == null
+                    ? attempt.withClaim(claim)
+                    : recordFailure(attempt, Futures.unwrap(failure)));
+  }
+
+  private static Claim.Builder acknowledge(ClaimAttempt attempt) {
+    return attempt.claim().toBuilder().setAcknowledged(true).clearProblem();
+  }
+
+  /** The claim is renewed in any case. A first attempt may just have met a lagging source. */
+  private ClaimAttempt recordFailure(ClaimAttempt attempt, Throwable failure) {
+    monitor.countEvent(ReconcilerMonitor.Event.FAILED_REQUEST);
+    boolean temporary =
+        failure instanceof OccupiedKeyException
+            || (failure instanceof ObjectStoreException e
+                && (e.isTransient() || e.getKind() == ObjectStoreException.Kind.EXPIRED));
+    if (!temporary && attempt.claim().getAttemptCount() > 1) {
+      String action =
+          attempt.claim().hasWrite()
+              ? "copy '" + attempt.source().getObjectKey() + "' to"
+              : "delete";
+      String problem = "Cannot %s '%s': %s".formatted(action, attempt.key(), failure.getMessage());
+      return attempt.withClaim(attempt.claim().toBuilder().setProblem(problem));
+    }
+    return attempt;
+  }
+}

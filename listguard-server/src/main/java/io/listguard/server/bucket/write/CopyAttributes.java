@@ -1,0 +1,193 @@
+package io.listguard.server.bucket.write;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.listguard.objectstore.ObjectHead;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.namespace.StoreView;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which attributes a file's copy gets, and compares the copy with them.
+ *
+ * <p>The entry is the authority for a client's upload. For any other object the store is, because
+ * the entry may know only part of them, and they may have changed since.
+ */
+public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
+  /** What stores report for an object without a content type. */
+  private static final Set<String> DEFAULT_CONTENT_TYPES =
+      Set.of("", "binary/octet-stream", "application/octet-stream");
+
+  private static boolean isClientUpload(FileEntry file) {
+    return !StagingKeys.isNaturalKey(file.getObjectKey()) && file.getObjectEtag().isEmpty();
+  }
+
+  /** Returns the attributes for a copy that is written by {@code deadline}. */
+  public CompletableFuture<ObjectMetadata> readExpected(FileEntry file, Instant deadline) {
+    CompletableFuture<ObjectMetadata> current =
+        isClientUpload(file)
+            ? completedFuture(
+                new ObjectMetadata(
+                    file.getContentType(), file.getUserMetadataMap(), file.getHeadersMap()))
+            : readSource(file);
+    return current.thenApply(metadata -> removeExpiredLock(metadata, deadline));
+  }
+
+  private CompletableFuture<ObjectMetadata> readSource(FileEntry file) {
+    return explainRefusal(
+            store.headObject(file.getObjectKey()),
+            "The source's attributes cannot be read, as happens if it is encrypted with a customer's key")
+        .thenCompose(
+            head -> {
+              checkSource(file, head);
+              ObjectMetadata metadata = head.metadata().withHeaders(head.verbatimHeaders());
+              String context = file.getHeadersOrDefault(ObjectMetadata.ENCRYPTION_CONTEXT, "");
+              if (!context.isEmpty()
+                  && metadata
+                      .headers()
+                      .getOrDefault(ObjectMetadata.ENCRYPTION, "")
+                      .startsWith("aws:kms")) {
+                metadata = metadata.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, context));
+              }
+              // A direct writer may have stored the same bytes again, with other attributes.
+              boolean described =
+                  file.getHasAllAttributes()
+                      && (isClientUpload(file)
+                          || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
+              // A single copy keeps even the tags that the store does not count.
+              boolean readsTags =
+                  !described || head.tagCount() > 0 || file.getLength() > maxSingleCopyBytes;
+              boolean readsGrants = !described || hasGrants(file.getHeadersMap());
+              return addSubresources(file.getObjectKey(), metadata, readsTags, readsGrants);
+            });
+  }
+
+  private static void checkSource(FileEntry file, ObjectHead head) {
+    String expectedEtag = StoreView.getObjectEtag(file);
+    if (!head.summary().etag().equals(expectedEtag)) {
+      throw new ObjectStoreException(
+          Kind.PRECONDITION_FAILED,
+          "The source has ETag " + head.summary().etag() + ", not " + expectedEtag);
+    }
+    if (head.missingMetadataCount() > 0) {
+      throw new ObjectStoreException(
+          Kind.REJECTED,
+          "The store cannot return "
+              + head.missingMetadataCount()
+              + " of the source's user metadata entries. Replace its metadata with an S3 client");
+    }
+  }
+
+  private static boolean hasGrants(Map<String, String> headers) {
+    return !Collections.disjoint(headers.keySet(), ObjectMetadata.GRANT_NAMES);
+  }
+
+  private CompletableFuture<ObjectMetadata> addSubresources(
+      String key, ObjectMetadata metadata, boolean readsTags, boolean readsGrants) {
+    CompletableFuture<String> tags =
+        readsTags
+            ? explainRefusal(store.readTags(key), "Reading the tags requires s3:GetObjectTagging")
+            : completedFuture("");
+    CompletableFuture<Map<String, String>> grants =
+        readsGrants
+            ? explainRefusal(store.readGrants(key), "Reading the ACL requires s3:GetObjectAcl")
+            : completedFuture(Map.of());
+    return tags.thenCombine(
+        grants,
+        (query, acl) ->
+            metadata.withHeaders(Map.of(ObjectMetadata.TAGGING, query)).withHeaders(acl));
+  }
+
+  private static <T> CompletableFuture<T> explainRefusal(
+      CompletableFuture<T> request, String explanation) {
+    return ObjectStoreException.recover(
+        request,
+        Kind.REJECTED,
+        refusal -> {
+          throw new ObjectStoreException(
+              Kind.REJECTED, explanation + ". " + refusal.getMessage(), refusal);
+        });
+  }
+
+  /** A store refuses a retention date in the past. */
+  private static ObjectMetadata removeExpiredLock(ObjectMetadata metadata, Instant deadline) {
+    String expiry = metadata.headers().get(ObjectMetadata.LOCK_EXPIRY);
+    try {
+      return expiry == null || OffsetDateTime.parse(expiry).toInstant().isAfter(deadline)
+          ? metadata
+          : metadata.withHeaders(
+              Map.of(ObjectMetadata.LOCK_MODE, "", ObjectMetadata.LOCK_EXPIRY, ""));
+    } catch (DateTimeParseException e) {
+      throw new ObjectStoreException(
+          Kind.REJECTED, ObjectMetadata.LOCK_EXPIRY + " is not an ISO 8601 time: " + expiry, e);
+    }
+  }
+
+  /**
+   * Returns whether a copy with {@code expected} has anything that {@link #findLost} could miss in
+   * it.
+   */
+  static boolean isCheckRequired(FileEntry file, ObjectMetadata expected) {
+    return !file.getObjectKey().isEmpty() && !flatten(expected).isEmpty();
+  }
+
+  /**
+   * Returns the names of the {@code expected} attributes that the source has and the copy lacks.
+   */
+  CompletableFuture<Set<String>> findLost(
+      FileEntry file, ObjectMetadata expected, ObjectHead copy) {
+    return addSubresources(
+            copy.summary().key(),
+            copy.metadata().withHeaders(copy.verbatimHeaders()),
+            expected.headers().containsKey(ObjectMetadata.TAGGING),
+            hasGrants(expected.headers()))
+        .thenCompose(
+            actual -> {
+              Set<String> lost = findDifferences(expected, actual);
+              // The store may have normalized or dropped a client's value in the upload already.
+              return lost.isEmpty() || !isClientUpload(file)
+                  ? completedFuture(lost)
+                  : readSource(file)
+                      .thenApply(
+                          source -> Sets.intersection(lost, findDifferences(source, actual)));
+            });
+  }
+
+  private static Set<String> findDifferences(ObjectMetadata expected, ObjectMetadata actual) {
+    Map<String, String> actualValues = flatten(actual);
+    return Maps.filterEntries(
+            flatten(expected),
+            attribute -> !attribute.getValue().equals(actualValues.get(attribute.getKey())))
+        .keySet();
+  }
+
+  /** Returns the attributes that a store shows and that are not its default, by header name. */
+  private static SortedMap<String, String> flatten(ObjectMetadata metadata) {
+    SortedMap<String, String> values = new TreeMap<>();
+    if (!DEFAULT_CONTENT_TYPES.contains(metadata.contentType())) {
+      values.put("content-type", metadata.contentType());
+    }
+    metadata
+        .userMetadata()
+        .forEach((name, value) -> values.put(ObjectMetadata.METADATA_PREFIX + name, value));
+    values.putAll(metadata.headers());
+    values.remove(ObjectMetadata.METADATA_PREFIX + ObjectWriter.STAMP_NAME);
+    values.remove(ObjectMetadata.ENCRYPTION_CONTEXT);
+    return values;
+  }
+}

@@ -1,0 +1,253 @@
+package io.listguard.server.importer;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.queue.PendingSlot;
+import io.listguard.server.bucket.queue.Problems;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Removal;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreTime;
+import io.listguard.server.namespace.StoreView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an import or a pending rename pick up objects that were deleted or overwritten in the
+ * bucket.
+ *
+ * <p>Invariant: an entry changes only if its object is at a natural key, two reads a lag bound
+ * apart disagree with it, and its version is unchanged. No object is deleted. Lag past the bound
+ * can deceive both listings, so an entry never changes to an older object, and an entry whose
+ * object the reconciler wrote is reported instead of removed.
+ */
+public record DirectChanges(
+    ReconcilerConfig config,
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    StoreProbe probe,
+    ReconcilerMonitor monitor,
+    StoreFilter filter) {
+  /**
+   * Makes the first check for a {@code page} of entries, and queues the second. Skips the entries
+   * that the scan, or a concurrent operation, wrote after {@code scanStartTimestamp}.
+   */
+  CompletableFuture<Void> queueSuspects(
+      DirectoryView view, List<NamedSlot> page, long scanStartTimestamp) {
+    Map<String, NamedSlot> files = new LinkedHashMap<>();
+    for (NamedSlot named : page) {
+      String key = view.prefix() + named.getName();
+      if (named.getSlot().getVersion() <= scanStartTimestamp
+          && named.getSlot().getEntry().getFile().getObjectKey().equals(key)) {
+        files.put(key, named);
+      }
+    }
+    return probe
+        .observeKeys(view.prefix(), files.keySet())
+        .thenCompose(
+            observation -> {
+              var changes = new ChangeBatch(index);
+              files.forEach(
+                  (key, named) -> {
+                    if (!matchesEntry(observation.objects().get(key), named.getSlot())) {
+                      SlotTask task = createSuspectTask(named.getSlot());
+                      changes.add(
+                          rowKeys.getPartition(key),
+                          transaction ->
+                              ReconcilerKeys.locateSlotTask(
+                                      transaction, view.getSlotKey(named.getName()))
+                                  .put(transaction, task));
+                    }
+                  });
+              return changes.commit();
+            });
+  }
+
+  private SlotTask createSuspectTask(Slot slot) {
+    return recorder
+        .createSlotTask(config.getVisibilityDelay())
+        .setSuspectVersion(slot.getVersion())
+        .build();
+  }
+
+  public static boolean matchesEntry(@Nullable ObjectSummary object, Slot slot) {
+    return object != null
+        && object.etag().equals(StoreView.getObjectEtag(slot.getEntry().getFile()));
+  }
+
+  /** Makes the second check, or the first for a task that is not marked as a suspect's. */
+  public CompletableFuture<Void> checkSuspects(
+      DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
+    return probe
+        .observeKeys(
+            view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
+        .thenCompose(
+            observation -> {
+              List<PendingSlot> changed = new ArrayList<>();
+              List<ObjectSummary> replacements = new ArrayList<>();
+              for (PendingSlot suspect : suspects) {
+                ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
+                Slot slot = view.getSlot(suspect.name());
+                if (object == null || matchesEntry(object, slot) || predatesEntry(object, slot)) {
+                  resolveSuspect(view, suspect, object, changes);
+                } else {
+                  changed.add(suspect);
+                  replacements.add(object);
+                }
+              }
+              // A replacement may have been deleted while the file had another path.
+              return filter
+                  .filterObjects(replacements, StoreRecords.NO_CUTOFF, /* since= */ 0)
+                  .thenApply(visible -> Maps.uniqueIndex(visible, ObjectSummary::key))
+                  .thenAccept(
+                      visible ->
+                          changed.forEach(
+                              suspect ->
+                                  resolveSuspect(
+                                      view,
+                                      suspect,
+                                      visible.get(view.prefix() + suspect.name()),
+                                      changes)));
+            });
+  }
+
+  private void resolveSuspect(
+      DirectoryView view,
+      PendingSlot suspect,
+      @Nullable ObjectSummary object,
+      ChangeBatch changes) {
+    Slot slot = view.getSlot(suspect.name());
+    boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
+    if (matchesEntry(object, slot)) {
+      changes.deleteRow(suspect.row());
+    } else if (slot.getVersion() != suspect.task().getSuspectVersion()) {
+      changes.replaceRow(suspect.row(), createSuspectTask(slot));
+    } else if (object != null && predatesEntry(object, slot)) {
+      monitor.reportLagViolation("the store shows an old version of '" + object.key() + "'");
+      changes.deleteRow(suspect.row());
+    } else if (object == null && copied) {
+      suspect.reportProblem(
+          recorder, changes, Problems.describeMissingObject(view.prefix() + suspect.name()));
+    } else {
+      changes.add(
+          suspect.row(),
+          transaction -> {
+            suspect.row().delete(transaction);
+            view.requireUnchanged(transaction, suspect.name());
+            applyChange(transaction, view, suspect.name(), slot, object);
+          });
+    }
+  }
+
+  /** Returns whether {@code object} is older than the one that the entry refers to. */
+  public static boolean predatesEntry(ObjectSummary object, Slot slot) {
+    return object.lastModified().getEpochSecond() < StoreView.getObjectSecond(slot.getEntry());
+  }
+
+  /**
+   * Returns the objects that replaced the sources of the renamed files {@code names} before their
+   * rename, when the store did not show them yet.
+   */
+  public CompletableFuture<Map<String, ObjectSummary>> findReplacedSources(
+      DirectoryView view, List<String> names) {
+    Function<String, String> getSourceKey =
+        name -> view.getSlot(name).getEntry().getFile().getObjectKey();
+    Map<String, ObjectSummary> replacements = new ConcurrentSkipListMap<>();
+    return Futures.runAll(
+            Multimaps.index(
+                    Collections2.filter(
+                        names, name -> StagingKeys.isNaturalKey(getSourceKey.apply(name))),
+                    name -> ReconcilerKeys.getParentPrefix(getSourceKey.apply(name)))
+                .asMap()
+                .entrySet(),
+            siblings ->
+                probe
+                    .observeKeys(
+                        siblings.getKey(), siblings.getValue().stream().map(getSourceKey).toList())
+                    .thenAccept(
+                        observation -> {
+                          for (String name : siblings.getValue()) {
+                            ObjectSummary object =
+                                observation.objects().get(getSourceKey.apply(name));
+                            Slot slot = view.getSlot(name);
+                            if (object != null
+                                && !matchesEntry(object, slot)
+                                && !predatesEntry(object, slot)
+                                && !followsRename(view, slot, object)) {
+                              replacements.put(name, object);
+                            }
+                          }
+                        }))
+        .thenApply(unused -> replacements);
+  }
+
+  /** Returns whether {@code object} was written at the old key of a file after its rename. */
+  private static boolean followsRename(DirectoryView view, Slot slot, ObjectSummary object) {
+    long renameSecond = view.directory().getRenameSecond(slot.getEntry());
+    return renameSecond != 0 && object.lastModified().getEpochSecond() > renameSecond;
+  }
+
+  /**
+   * Makes the file {@code name}, whose slot holds {@code current}, follow its object's key, which
+   * has {@code object} or nothing. A renamed file whose old key was written again has lost its
+   * bytes.
+   */
+  public void applyChange(
+      Transaction transaction,
+      DirectoryView view,
+      String name,
+      Slot current,
+      @Nullable ObjectSummary object) {
+    SlotKey slot = view.getSlotKey(name);
+    FileEntry file = current.getEntry().getFile();
+    boolean renamed = !file.getObjectKey().equals(view.prefix() + name);
+    if (object != null && !(renamed && followsRename(view, current, object))) {
+      Entry.Builder entry = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
+      entry
+          .getFileBuilder()
+          .setRenameEpochSecond(renamed ? view.directory().getRenameSecond(current.getEntry()) : 0);
+      transaction.putEntry(slot, entry.build());
+    } else {
+      if (view.merged()) {
+        long second = StoreView.getObjectSecond(current.getEntry());
+        transaction.putTombstone(slot, new StoreTime(second, second).toRemoval(Removal.Kind.FILE));
+      } else {
+        // A tombstone would hide the object from later imports if the store showed it again.
+        transaction.clearSlot(slot);
+      }
+      rowKeys.locateOwnershipRow(file.getObjectKey()).delete(transaction);
+    }
+    if (object == null || renamed) {
+      recorder.addSlotTask(transaction, slot, Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,436 @@
+package io.listguard.server.importer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.marker.MarkerFinder;
+import io.listguard.server.bucket.marker.MarkerRows;
+import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.proto.RetainedTombstone;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.HiddenObjectRegistry;
+import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.StoreClock;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.DirectoryReader;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.StoreView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Continues the scan of one prefix, and adopts what it shows under the observation rule.
+ *
+ * <p>Invariant: the entries of a batch of pages commit with the scan's position, and the directory
+ * becomes authoritative only after the last page. Every commit requires the task's row to be
+ * unchanged, so a scan that another node has taken over inserts nothing.
+ */
+public record ImportScanner(
+    Scheduler scheduler,
+    NamespaceService namespace,
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    StoreProbe probe,
+    StoreClock clock,
+    ReconcilerMonitor monitor,
+    RetainedTombstones retainedTombstones,
+    StoreFilter filter,
+    HiddenObjectRegistry hiddenObjects,
+    ConcurrencyLimiter adoptionLimiter) {
+  /** After this many batches, other imports get their turn. */
+  private static final int MAX_BATCHES_PER_RUN = 64;
+
+  /** A commit in a split directory costs two log appends per shard, whatever its size. */
+  private static final int MAX_PAGES_PER_BATCH = 4;
+
+  private static final int MAX_COMMIT_ATTEMPTS = 4;
+  private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Consecutive pages that the store showed after the timestamp {@code since}. */
+  private record Batch(ListPage listing, long since) {}
+
+  /**
+   * Continues the scan of the task in {@code row}, and returns the task's row if the scan is
+   * complete.
+   *
+   * @param merged false for a repeated import of an authoritative directory
+   * @param cutoff objects that the store dates after this second are another producer's, and are
+   *     skipped
+   */
+  CompletableFuture<Optional<StoredRow>> continueScan(
+      StoredRow row,
+      String prefix,
+      boolean merged,
+      long cutoff,
+      Consumer<Transaction> precondition) {
+    return new ImportScan(row, prefix, merged, cutoff, precondition).run();
+  }
+
+  /** One run of a scan. */
+  private final class ImportScan {
+    private final ImportTask.Builder task;
+    private final String prefix;
+    private final boolean merged;
+    private final long cutoff;
+    private final Consumer<Transaction> precondition;
+    private final ListRequest firstRequest;
+    private StoredRow row;
+
+    ImportScan(
+        StoredRow row,
+        String prefix,
+        boolean merged,
+        long cutoff,
+        Consumer<Transaction> precondition) {
+      this.row = row;
+      this.task = row.parse(ImportTask.parser()).toBuilder();
+      this.prefix = prefix;
+      this.merged = merged;
+      this.cutoff = cutoff;
+      this.precondition = precondition;
+      String resumeAfter = task.getResumeAfter();
+      firstRequest =
+          ListRequest.ofDirectory(prefix)
+              .withStartAfter(resumeAfter.isEmpty() ? "" : prefix + resumeAfter);
+    }
+
+    CompletableFuture<Optional<StoredRow>> run() {
+      if (!StoreProbe.isWithinKeyLimit(prefix)) {
+        return completedFuture(Optional.of(row));
+      }
+      return listBatch(firstRequest)
+          .thenCompose(
+              batch ->
+                  index
+                      .splitIfLarge(task.getDirectoryId(), batch.listing().getKeyCount())
+                      // The new shards have no history against which to check an earlier listing.
+                      .thenCompose(
+                          split -> split ? listBatch(firstRequest) : completedFuture(batch)))
+          .thenCompose(batch -> importBatches(batch, 1));
+    }
+
+    /** Imports {@code batch} and its successors. Each is listed while its predecessor commits. */
+    private CompletableFuture<Optional<StoredRow>> importBatches(Batch batch, int batchNumber) {
+      String token = batch.listing().nextContinuationToken();
+      if (token == null) {
+        return importBatch(batch).thenCompose(unused -> finishScan());
+      }
+      if (batchNumber == MAX_BATCHES_PER_RUN) {
+        return importBatch(batch).thenApply(unused -> Optional.empty());
+      }
+      CompletableFuture<Batch> nextBatch = listBatch(firstRequest.withContinuationToken(token));
+      return importBatch(batch)
+          .thenCompose(unused -> nextBatch)
+          .thenComposeAsync(next -> importBatches(next, batchNumber + 1), scheduler);
+    }
+
+    private CompletableFuture<Batch> listBatch(ListRequest request) {
+      List<ListPage> pages = new ArrayList<>();
+      return awaitSnapshotTransfers()
+          .thenCompose(unused -> index.takeTimestamp())
+          .thenCompose(
+              since ->
+                  ListPages.visit(
+                          probe::listPage,
+                          request,
+                          page -> {
+                            pages.add(page);
+                            return completedFuture(pages.size() < MAX_PAGES_PER_BATCH);
+                          })
+                      .thenApply(unused -> new Batch(ListPage.concatenate(pages), since)));
+    }
+
+    /**
+     * A requested import would truncate the log before a large snapshot has arrived, so that its
+     * replica never catches up. A prefix lock does not wait, because it blocks copies.
+     */
+    private CompletableFuture<Void> awaitSnapshotTransfers() {
+      boolean requested = Table.IMPORT.contains(row.address().key());
+      return Futures.repeatWhile(
+          () ->
+              requested && index.isSendingSnapshot()
+                  ? scheduler.sleep(SNAPSHOT_POLL_INTERVAL).thenApply(unused -> true)
+                  : completedFuture(false));
+    }
+
+    private CompletableFuture<Void> importBatch(Batch batch) {
+      ListPage listing = batch.listing();
+      String token = listing.nextContinuationToken();
+      Map<String, Entry> children = StoreView.getChildren(prefix, listing);
+      String lastKey = StoreProbe.getLastKey(listing);
+      if (!lastKey.isEmpty()) {
+        task.setResumeAfter(lastKey.substring(prefix.length()));
+      }
+      if (task.getScanStartTimestamp() == 0) {
+        task.setScanStartTimestamp(batch.since());
+      }
+      task.setScannedKeyCount(task.getScannedKeyCount() + listing.getKeyCount());
+      return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))
+          .thenCompose(unused -> merged ? completedFuture(null) : removeReferencedNames(children))
+          .thenCompose(unused -> removeFilteredNames(children, batch))
+          .thenCompose(unused -> merged ? completedFuture(null) : retainEarlierRemovals(children))
+          .thenCompose(
+              unused ->
+                  token == null
+                      ? completedFuture(null)
+                      : findShadowingDirectories(children, lastKey))
+          .thenComposeAsync(
+              unused ->
+                  adoptionLimiter.run(
+                      children.size(), () -> adoptUnindexedChildren(children, batch.since(), 0)),
+              scheduler)
+          .thenCompose(unused -> reportHiddenKeys(children, listing));
+    }
+
+    /**
+     * A subdirectory is added as a merged one, so what earlier directories of its path left behind
+     * must be retained first, as the prune of their tombstones would have done.
+     */
+    private CompletableFuture<Void> retainEarlierRemovals(Map<String, Entry> children) {
+      List<String> prefixes =
+          Maps.filterValues(children, Entry::hasDirectory).keySet().stream()
+              .map(name -> prefix + name + "/")
+              .toList();
+      if (prefixes.isEmpty()) {
+        return completedFuture(null);
+      }
+      return retainedTombstones
+          .findPrefixes(ReconcilerKeys.getDirectoryPrefixes(prefix))
+          .thenCompose(
+              above -> {
+                long second =
+                    above.values().stream()
+                        .mapToLong(RetainedTombstone::getEpochSecond)
+                        .max()
+                        .orElse(0);
+                return retainedTombstones.retainPrefixes(
+                    Maps.toMap(prefixes, unused -> second), Set.of());
+              });
+    }
+
+    private CompletableFuture<Void> removeFilteredNames(Map<String, Entry> children, Batch batch) {
+      Predicate<String> isCandidate = key -> children.containsKey(StoreView.getName(prefix, key));
+      var candidates =
+          new ListPage(
+              batch.listing().objects().stream()
+                  .filter(object -> isCandidate.test(object.key()))
+                  .toList(),
+              batch.listing().commonPrefixes().stream().filter(isCandidate).toList(),
+              null);
+      return filter
+          .filterPage(candidates, cutoff, batch.since())
+          .thenAccept(
+              visible -> {
+                if (visible.getKeyCount() < candidates.getKeyCount()) {
+                  children.clear();
+                  children.putAll(StoreView.getChildren(prefix, visible));
+                }
+              });
+    }
+
+    /** Names what the import cannot add, and what it has added to an authoritative directory. */
+    private CompletableFuture<Void> reportHiddenKeys(
+        Map<String, Entry> children, ListPage listing) {
+      Set<String> suspects = new LinkedHashSet<>(KeySightings.findSuspects(listing));
+      listing.objects().stream()
+          .map(ObjectSummary::key)
+          .filter(
+              key ->
+                  children
+                      .getOrDefault(key.substring(prefix.length()), Entry.getDefaultInstance())
+                      .hasDirectory())
+          .forEach(suspects::add);
+      Stream<String> addedKeys =
+          merged
+              ? Stream.of()
+              : children.entrySet().stream()
+                  .map(
+                      child ->
+                          prefix + child.getKey() + (child.getValue().hasDirectory() ? "/" : ""));
+      return CompletableFuture.allOf(
+          hiddenObjects.recordSuspects(suspects),
+          hiddenObjects.recordSightings(),
+          hiddenObjects.recordImported(addedKeys));
+    }
+
+    /**
+     * Few names of a merged directory are indexed, and the commit checks every slot. So slots are
+     * read only after a conflict.
+     */
+    private CompletableFuture<Void> adoptUnindexedChildren(
+        Map<String, Entry> children, long since, int attempt) {
+      return Futures.recover(
+          adoptChildren(children, since),
+          ConflictException.class,
+          conflict -> {
+            if (attempt + 1 == MAX_COMMIT_ATTEMPTS) {
+              throw conflict;
+            }
+            return Futures.backOff(scheduler, attempt, INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
+                .thenCompose(unused -> removeIndexedNames(children))
+                .thenComposeAsync(
+                    unused -> adoptUnindexedChildren(children, since, attempt + 1), scheduler);
+          });
+    }
+
+    private CompletableFuture<Void> removeIndexedNames(Map<String, Entry> children) {
+      List<String> names = List.copyOf(children.keySet());
+      DirectoryReader directories = index.getDirectories();
+      return index
+          .takeTimestamp()
+          .thenCompose(
+              timestamp -> directories.getSlots(task.getDirectoryId(), names, timestamp, timestamp))
+          .thenAccept(
+              read ->
+                  read.slots().stream()
+                      .filter(named -> named.getSlot().getVersion() != 0)
+                      .forEach(named -> children.remove(named.getName())));
+    }
+
+    /**
+     * An authoritative directory has no tombstones for what an earlier directory left at its path.
+     * So a name counts only if the store still shows it after it was found unreferenced.
+     */
+    private CompletableFuture<Void> removeReferencedNames(Map<String, Entry> children) {
+      return rowFinder
+          .findUnreferenced(children.keySet().stream().map(name -> prefix + name).toList())
+          .thenCompose(keys -> probe.observeNames(prefix, keys))
+          .thenAccept(
+              observation ->
+                  children
+                      .keySet()
+                      .removeIf(name -> observation.findShownForm(prefix + name).isEmpty()));
+    }
+
+    /** Replaces a file {@code x} by the directory {@code x/} that a later page would show. */
+    private CompletableFuture<Void> findShadowingDirectories(
+        Map<String, Entry> children, String lastKey) {
+      List<String> names =
+          children.entrySet().stream()
+              .filter(
+                  child ->
+                      child.getValue().hasFile() && lastKey.startsWith(prefix + child.getKey()))
+              .map(Map.Entry::getKey)
+              .toList();
+      return Futures.mapAll(
+              names, name -> namespace.getStoreView().withCutoff(cutoff).lookUp(prefix + name))
+          .thenAccept(
+              entries -> {
+                for (int i = 0; i < names.size(); i++) {
+                  String name = names.get(i);
+                  entries
+                      .get(i)
+                      .filter(Entry::hasDirectory)
+                      .ifPresent(directory -> children.put(name, directory));
+                }
+              });
+    }
+
+    private CompletableFuture<Void> adoptChildren(Map<String, Entry> children, long since) {
+      Transaction transaction = index.beginBackgroundTransaction();
+      precondition.accept(transaction);
+      StoredRow advanced = row.replace(transaction, task.build());
+      if (!merged) {
+        // The cutoff of a renamed ancestor applies to its old prefix.
+        long second = clock.estimateTime().latestSecond();
+        children.replaceAll(
+            (name, entry) ->
+                entry.hasDirectory()
+                    ? entry.toBuilder()
+                        .setDirectory(entry.getDirectory().toBuilder().setCutoffEpochSecond(second))
+                        .build()
+                    : entry);
+      }
+      return namespace
+          .getOverlay()
+          .adopt(transaction, task.getDirectoryId(), children, since)
+          .thenCompose(
+              adopted -> {
+                if (!merged) {
+                  children
+                      .keySet()
+                      .forEach(
+                          name ->
+                              transaction.requireMerged(
+                                  new SlotKey(task.getDirectoryId(), name), false));
+                  // The rename of an ancestor without a backing prefix would record no prefix lock
+                  // for them.
+                  adopted.forEach(
+                      entry -> recorder.lockBackingPrefix(transaction, entry.getDirectory()));
+                  if (!adopted.isEmpty()) {
+                    // The directory may have been empty, in which case its marker is now obsolete.
+                    recorder.addSlotTask(
+                        transaction,
+                        new SlotKey(task.getDirectoryId(), ReconcilerKeys.MARKER_NAME),
+                        Duration.ZERO);
+                  }
+                }
+                return transaction.commit();
+              })
+          .thenRun(
+              () -> {
+                row = advanced;
+                monitor.countEvents(ReconcilerMonitor.Event.IMPORTED_ENTRY, children.size());
+              });
+    }
+
+    private CompletableFuture<Optional<StoredRow>> finishScan() {
+      return new MarkerFinder(rowFinder, probe, filter)
+          .findUnowned(prefix, cutoff)
+          .thenCompose(
+              markers -> {
+                Transaction transaction = index.beginBackgroundTransaction();
+                precondition.accept(transaction);
+                row.requireUnchanged(transaction);
+                markers.forEach(marker -> adoptMarker(transaction, marker));
+                if (merged) {
+                  transaction.markImported(task.getDirectoryId());
+                }
+                return transaction.commit();
+              })
+          .thenApply(unused -> Optional.of(row));
+    }
+
+    private void adoptMarker(Transaction transaction, ObjectSummary marker) {
+      rowKeys.locateOwnershipRow(marker.key()).requireAbsent(transaction);
+      MarkerRows.adoptMarker(
+          transaction,
+          rowKeys,
+          task.getDirectoryId(),
+          marker.key(),
+          MarkerFinder.describeMarker(marker));
+    }
+  }
+}

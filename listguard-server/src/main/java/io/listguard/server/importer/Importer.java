@@ -1,0 +1,326 @@
+package io.listguard.server.importer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.queue.WorkScanner;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.StoreRecords;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/**
+ * Runs imports and prefix locks. Both import one directory and then pass to its subdirectories. A
+ * prefix lock is the import of a renamed or deleted directory, and also keeps copies out of its
+ * backing prefix.
+ *
+ * <p>Invariant: a merged directory that is deleted, or is not at its backing prefix, is covered by
+ * a prefix lock. A scan starts a lag bound after its request, so it sees every earlier direct
+ * write.
+ */
+public record Importer(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    NamespaceService namespace,
+    Index index,
+    ObjectStore store,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    RetainedTombstones retainedTombstones,
+    ImportScanner scanner,
+    DirectChanges directChanges) {
+  /** Starts an import of the directory at {@code path}, or joins the one that is under way. */
+  public CompletableFuture<Void> startImport(NamespacePath path, boolean shallow) {
+    return namespace
+        .resolve(path)
+        .thenCompose(
+            handle -> {
+              var task =
+                  ImportTask.newBuilder()
+                      .setDirectoryId(handle.getDirectoryId())
+                      .setPrefix(path.toPrefix())
+                      .setShallow(shallow)
+                      .build();
+              RowAddress address =
+                  ReconcilerKeys.locateImport(
+                      Table.IMPORT, task.getPrefix(), shallow ? 0 : task.getDirectoryId());
+              return rowFinder
+                  .findRows(List.of(address), Function.identity())
+                  .thenCompose(
+                      existing -> {
+                        if (!existing.isEmpty()) {
+                          return completedFuture(null);
+                        }
+                        Transaction transaction = index.beginTransaction();
+                        address.put(transaction, task);
+                        return transaction.commit().thenRun(() -> {});
+                      });
+            });
+  }
+
+  /**
+   * Returns the handler of requested imports. Each is assigned to the leader of its directory's
+   * first shard. They have their own limiter, because thousands wait in it during a large import.
+   */
+  public WorkScanner.Handler createHandler(IntPredicate leadsPartition) {
+    var limiter = new ConcurrencyLimiter(scheduler, config.maxImportScans());
+    return WorkScanner.Handler.withAssignment(
+        row -> {
+          long directoryId = row.parse(ImportTask.parser()).getDirectoryId();
+          return leadsPartition.test(index.getLayout(directoryId).getShardPartition(0));
+        },
+        rows -> runImports(rows, limiter));
+  }
+
+  public CompletableFuture<Void> runImports(List<StoredRow> rows, ConcurrencyLimiter limiter) {
+    // A reading that is shared with earlier callers could precede a request.
+    return store
+        .readClock()
+        .thenComposeAsync(
+            now -> {
+              var dated = new ChangeBatch(index);
+              List<StoredRow> ready = new ArrayList<>();
+              for (StoredRow row : rows) {
+                ImportTask task = row.parse(ImportTask.parser());
+                if (task.getRequestEpochSecond() == 0) {
+                  long second = now.plus(config.clockMargin()).getEpochSecond() + 1;
+                  dated.replaceRow(row, task.toBuilder().setRequestEpochSecond(second).build());
+                } else if (!now.isBefore(getScanStart(task))) {
+                  ready.add(row);
+                }
+              }
+              return dated
+                  .commit()
+                  .thenCompose(
+                      unused -> Futures.runAll(ready, row -> limiter.run(() -> runImport(row))));
+            },
+            scheduler);
+  }
+
+  /** Returns when the store shows every object that precedes the task's request and its cutoff. */
+  private Instant getScanStart(ImportTask task) {
+    Instant afterCutoff =
+        Instant.ofEpochSecond(task.getCutoffEpochSecond() + 1).plus(config.clockMargin());
+    return Comparators.max(Instant.ofEpochSecond(task.getRequestEpochSecond()), afterCutoff)
+        .plus(config.lagBound());
+  }
+
+  private CompletableFuture<Void> runImport(StoredRow row) {
+    ImportTask task = row.parse(ImportTask.parser());
+    return views
+        .readDirectory(task.getDirectoryId(), List.of())
+        .thenCompose(
+            view ->
+                Table.PREFIX_LOCK.contains(row.address().key())
+                    ? importLockedPrefix(row, task, view)
+                    : runRequestedImport(row, task, view));
+  }
+
+  private CompletableFuture<Void> importLockedPrefix(
+      StoredRow row, ImportTask task, Optional<DirectoryView> view) {
+    boolean atBackingPrefix = view.isPresent() && view.get().prefix().equals(task.getPrefix());
+    long cutoff =
+        task.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF || atBackingPrefix
+            ? task.getCutoffEpochSecond()
+            : task.getRequestEpochSecond();
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> index.getDirectories().isMerged(task.getDirectoryId(), timestamp))
+        .thenCompose(
+            merged ->
+                merged
+                    ? scanner.continueScan(
+                        row, task.getPrefix(), /* merged= */ true, cutoff, transaction -> {})
+                    : completedFuture(Optional.of(row)))
+        .thenCompose(
+            scanned ->
+                scanned
+                    .map(
+                        current ->
+                            retainTombstones(task)
+                                .thenCompose(
+                                    retained ->
+                                        retained
+                                            ? unlockPrefix(current, task)
+                                            : completedFuture(null)))
+                    .orElse(completedFuture(null)));
+  }
+
+  /**
+   * Lets the tombstones of a directory that was deleted as empty outlive it, because its prefix
+   * shows again if the store has other objects there. Returns false while a subdirectory is locked,
+   * whose import they would hide.
+   */
+  private CompletableFuture<Boolean> retainTombstones(ImportTask task) {
+    if (!task.getRetainsTombstones()) {
+      return completedFuture(true);
+    }
+    return rowFinder
+        .hasPrefixLockBelow(task.getPrefix())
+        .thenCompose(
+            locked ->
+                locked
+                    ? completedFuture(false)
+                    : views.scanSlots(
+                        task.getDirectoryId(),
+                        /* tombstones= */ true,
+                        page -> retainPage(task, page).thenApply(unused -> true)));
+  }
+
+  private CompletableFuture<Void> retainPage(ImportTask task, List<NamedSlot> tombstones) {
+    Map<String, Long> objectSeconds = new LinkedHashMap<>();
+    Map<String, Long> prefixSeconds = new LinkedHashMap<>();
+    for (NamedSlot named : tombstones) {
+      Removal removal = named.getSlot().getRemoval();
+      String key = task.getPrefix() + named.getName();
+      objectSeconds.put(
+          key, Math.min(task.getCutoffEpochSecond(), Removals.getObjectSecond(removal)));
+      if (removal.getKind() != Removal.Kind.FILE) {
+        prefixSeconds.put(
+            key + "/", Math.min(task.getCutoffEpochSecond(), Removals.getSubtreeSecond(removal)));
+      }
+    }
+    return CompletableFuture.allOf(
+        retainedTombstones.retainObjects(objectSeconds),
+        retainedTombstones.retainPrefixes(prefixSeconds, Set.of()));
+  }
+
+  private CompletableFuture<Void> unlockPrefix(StoredRow row, ImportTask task) {
+    return views
+        .scanSlots(
+            task.getDirectoryId(),
+            /* tombstones= */ false,
+            page ->
+                passToSubdirectories(
+                    Table.PREFIX_LOCK,
+                    row,
+                    page,
+                    named -> named.getSlot().getEntry().getDirectory().getBackingPrefix()))
+        .thenCompose(
+            complete ->
+                !complete
+                    ? completedFuture(null)
+                    // This read applies the prefix locks of subdirectories that were renamed before
+                    // the
+                    // scan.
+                    : rowFinder
+                        .readRange(
+                            ReconcilerKeys.GLOBAL_PARTITION,
+                            Table.PREFIX_LOCK.newKey().add(task.getPrefix()),
+                            1)
+                        .thenCompose(unused -> deleteTask(row)));
+  }
+
+  private CompletableFuture<Void> runRequestedImport(
+      StoredRow row, ImportTask task, Optional<DirectoryView> found) {
+    if (found.isEmpty() || (task.getShallow() && !found.get().merged())) {
+      return deleteTask(row);
+    }
+    DirectoryView view = found.get();
+    String prefix = view.getHiddenPrefix();
+    return rowFinder
+        .isPrefixLocked(prefix)
+        .thenCompose(
+            locked ->
+                locked
+                    ? completedFuture(Optional.<StoredRow>empty())
+                    : scanner.continueScan(
+                        row,
+                        prefix,
+                        view.merged(),
+                        view.merged() ? StoreRecords.NO_CUTOFF : StoreFilter.LATEST_CUTOFF,
+                        view::requireUnmoved))
+        .thenCompose(
+            scanned ->
+                scanned
+                    .map(
+                        current ->
+                            task.getShallow() ? deleteTask(current) : endImport(current, view))
+                    .orElse(completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
+    long scanStartTimestamp = row.parse(ImportTask.parser()).getScanStartTimestamp();
+    return views
+        .scanSlots(
+            view.directory().getId(),
+            /* tombstones= */ false,
+            page ->
+                directChanges
+                    .queueSuspects(view, page, scanStartTimestamp)
+                    .thenCompose(
+                        unused ->
+                            passToSubdirectories(
+                                Table.IMPORT,
+                                row,
+                                page,
+                                named -> view.prefix() + named.getName() + "/")))
+        .thenCompose(complete -> complete ? deleteTask(row) : completedFuture(null));
+  }
+
+  /** A prefix lock does not pass to a subdirectory that is backed elsewhere, which has its own. */
+  private CompletableFuture<Boolean> passToSubdirectories(
+      Table table, StoredRow row, List<NamedSlot> page, Function<NamedSlot, String> prefixGetter) {
+    ImportTask parent = row.parse(ImportTask.parser());
+    var changes = new ChangeBatch(index, row::requireUnchanged);
+    for (NamedSlot named : page) {
+      long childId = named.getSlot().getEntry().getDirectory().getDirectoryId();
+      if (childId != 0
+          && (table == Table.IMPORT || prefixGetter.apply(named).startsWith(parent.getPrefix()))) {
+        var child =
+            ImportTask.newBuilder()
+                .setDirectoryId(childId)
+                .setPrefix(prefixGetter.apply(named))
+                .setRequestEpochSecond(parent.getRequestEpochSecond())
+                .setCutoffEpochSecond(
+                    table == Table.PREFIX_LOCK
+                        ? IndexedDirectory.inheritCutoff(
+                            parent.getCutoffEpochSecond(),
+                            named.getSlot().getEntry().getDirectory())
+                        : StoreRecords.NO_CUTOFF)
+                .build();
+        changes.add(
+            row,
+            transaction ->
+                ReconcilerKeys.locateImport(table, child.getPrefix(), childId)
+                    .put(transaction, child));
+      }
+    }
+    return changes.commitAndCheck();
+  }
+
+  private CompletableFuture<Void> deleteTask(StoredRow row) {
+    return ChangeBatch.finishTask(index, row, transaction -> {});
+  }
+}

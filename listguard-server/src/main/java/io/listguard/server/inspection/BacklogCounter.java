@@ -1,0 +1,262 @@
+package io.listguard.server.inspection;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.marker.MarkerRows;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.DirectoryTask;
+import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.queue.BacklogBuilder;
+import io.listguard.server.bucket.queue.WorkQueue;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.SlotKey;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Counts the work that affects the keys at and under one path. */
+public record BacklogCounter(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    ReconcilerKeys rowKeys,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    StoreProbe probe) {
+  /** Rows are not read at one timestamp, so work that moves between tables can escape one count. */
+  private static final int CONFIRMING_COUNTS = 2;
+
+  /** Once work is known to be pending, a partition's table is read only for this many items. */
+  private static final int MAX_EXAMINED_ITEMS = 4096;
+
+  private static final int MAX_CONCURRENT_LOOKUPS = 64;
+
+  /** One task, claim or released object. */
+  private record Item(CompletableFuture<Boolean> affectsPath, String problem) {
+    Item(boolean affectsPath) {
+      this(completedFuture(affectsPath), "");
+    }
+  }
+
+  public CompletableFuture<Backlog> readBacklog(NamespacePath path) {
+    CompletableFuture<Backlog> result = new BacklogCount(path).run();
+    for (int i = 0; i < CONFIRMING_COUNTS; i++) {
+      result =
+          result.thenCompose(
+              counted ->
+                  counted.getConverged() ? new BacklogCount(path).run() : completedFuture(counted));
+    }
+    return result;
+  }
+
+  /** One pass over the queues. */
+  private final class BacklogCount {
+    private final NamespacePath path;
+    private final String prefix;
+    private final BacklogBuilder backlog = new BacklogBuilder();
+    private final ConcurrencyLimiter limiter;
+    private final Map<Long, CompletableFuture<Optional<String>>> directoryPrefixes =
+        new ConcurrentHashMap<>();
+
+    private BacklogCount(NamespacePath path) {
+      this.path = path;
+      this.prefix = path.toPrefix();
+      this.limiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_LOOKUPS);
+    }
+
+    private CompletableFuture<Backlog> run() {
+      CompletableFuture<Void> counted = completedFuture(null);
+      for (WorkQueue queue : WorkQueue.values()) {
+        counted =
+            counted.thenCompose(
+                unused ->
+                    Futures.runAll(
+                        rowKeys.getPartitions(), partition -> countRows(queue, partition)));
+      }
+      return counted
+          .thenCompose(
+              unused ->
+                  path.isRoot() && backlog.build().getConverged()
+                      ? countStagingObjects()
+                      : completedFuture(null))
+          .thenApply(unused -> backlog.build());
+    }
+
+    private CompletableFuture<Void> countRows(WorkQueue queue, int partition) {
+      KeyBuilder table = queue.getTable().newKey();
+      var itemCount = new AtomicInteger();
+      Queue<ByteString> startKeys = new ArrayDeque<>(List.of(table.build()));
+      Function<List<StoredRow>, CompletableFuture<Boolean>> countPage =
+          page ->
+              Futures.runAll(page, row -> countItems(queue, row, itemCount))
+                  .thenApply(
+                      unused -> {
+                        if (itemCount.get() >= MAX_EXAMINED_ITEMS
+                            && backlog.build().getPendingCount() > 0) {
+                          backlog.markTruncated();
+                          return false;
+                        }
+                        if (!page.isEmpty()) {
+                          findUnrelatedRangeEnd(queue, page.get(page.size() - 1))
+                              .ifPresent(startKeys::add);
+                        }
+                        return startKeys.isEmpty();
+                      });
+      return Futures.repeatWhile(
+          () ->
+              rowFinder
+                  .scanRows(
+                      List.of(partition), startKeys.remove(), table.buildPrefixEnd(), countPage)
+                  .thenApply(unused -> !startKeys.isEmpty()));
+    }
+
+    /** Returns the end of the largest subtree that holds {@code row} and cannot affect the path. */
+    private Optional<ByteString> findUnrelatedRangeEnd(WorkQueue queue, StoredRow row) {
+      if (queue != WorkQueue.CLAIMS && queue != WorkQueue.RELEASED_OBJECTS) {
+        return Optional.empty();
+      }
+      String key = ReconcilerKeys.getObjectKey(row);
+      if (queue == WorkQueue.CLAIMS && key.startsWith(NamespacePath.RESERVED_NAME)) {
+        return Optional.empty();
+      }
+      for (int end = key.indexOf('/'); end >= 0; end = key.indexOf('/', end + 1)) {
+        String subtree = key.substring(0, end + 1);
+        if (!overlaps(subtree)) {
+          return Optional.of(ReconcilerKeys.replaceObjectKey(row, subtree).buildPrefixEnd());
+        }
+      }
+      return Optional.empty();
+    }
+
+    private CompletableFuture<Void> countItems(
+        WorkQueue queue, StoredRow row, AtomicInteger itemCount) {
+      List<Item> items = parseItems(queue, row);
+      itemCount.addAndGet(items.size());
+      return Futures.runAll(
+          items,
+          item ->
+              item.affectsPath()
+                  .thenAccept(
+                      affects -> {
+                        if (affects) {
+                          addItem(queue, row, item.problem());
+                        }
+                      }));
+    }
+
+    private void addItem(WorkQueue queue, StoredRow row, String problem) {
+      if (!problem.isEmpty()) {
+        backlog.addProblems(1, problem);
+      } else if (queue == WorkQueue.SLOT_TASKS
+          && row.parse(SlotTask.parser()).getSuspectVersion() != 0) {
+        backlog.addPending(WorkQueue.IMPORTS, 1);
+      } else {
+        backlog.addPending(queue, 1);
+      }
+      if (queue == WorkQueue.PREFIX_LOCKS || queue == WorkQueue.IMPORTS) {
+        backlog.addScannedKeys(row.parse(ImportTask.parser()).getScannedKeyCount());
+      }
+    }
+
+    private List<Item> parseItems(WorkQueue queue, StoredRow row) {
+      return switch (queue) {
+        case PREFIX_LOCKS, IMPORTS ->
+            List.of(new Item(overlaps(row.parse(ImportTask.parser()).getPrefix())));
+        case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
+            List.of(new Item(overlaps(row.parse(DirectoryTask.parser()).getPrefix())));
+        case SLOT_TASKS ->
+            List.of(
+                new Item(
+                    affectsPath(ReconcilerKeys.getSlotKey(row)),
+                    row.parse(SlotTask.parser()).getProblem()));
+        case CLAIMS ->
+            ClaimRows.parseClaims(row).entrySet().stream()
+                .map(claim -> toItem(claim.getKey(), claim.getValue()))
+                .toList();
+        case RELEASED_OBJECTS ->
+            WorkRecorder.parseReleasedEtags(row).keySet().stream()
+                .map(key -> new Item(containsKey(key)))
+                .toList();
+        case UPLOAD_LEASES -> List.of(new Item(path.isRoot()));
+      };
+    }
+
+    private Item toItem(String key, Claim claim) {
+      return new Item(
+          claim.hasWrite() && StagingKeys.isStagingKey(key)
+              ? affectsPath(
+                  new SlotKey(claim.getWrite().getDirectoryId(), claim.getWrite().getName()))
+              : completedFuture(containsKey(key)),
+          claim.getProblem());
+    }
+
+    private CompletableFuture<Boolean> affectsPath(SlotKey slot) {
+      if (path.isRoot()) {
+        return completedFuture(true);
+      }
+      return directoryPrefixes
+          .computeIfAbsent(slot.directoryId(), this::findPrefix)
+          .thenApply(
+              parent ->
+                  parent.isPresent()
+                      && (slot.name().equals(ReconcilerKeys.MARKER_NAME)
+                          ? containsKey(parent.get())
+                          : overlaps(parent.get() + slot.name() + "/")));
+    }
+
+    /** A directory that is being renamed counts as if it were at the path. */
+    private CompletableFuture<Optional<String>> findPrefix(long directoryId) {
+      return Futures.recover(
+          limiter
+              .run(() -> views.readDirectory(directoryId, List.of()))
+              .thenApply(view -> view.map(DirectoryView::prefix)),
+          ConflictException.class,
+          conflict -> completedFuture(Optional.of(prefix)));
+    }
+
+    private boolean overlaps(String otherPrefix) {
+      return otherPrefix.startsWith(prefix) || prefix.startsWith(otherPrefix);
+    }
+
+    private boolean containsKey(String key) {
+      return (key + "/").startsWith(prefix) || MarkerRows.getMarkerKeys(prefix).contains(key);
+    }
+
+    private CompletableFuture<Void> countStagingObjects() {
+      var stagingKeys = new StagingKeys(config.incarnation());
+      return probe.listObjects(
+          StagingKeys.PREFIX,
+          objects -> {
+            long count =
+                objects.stream()
+                    .filter(object -> stagingKeys.parseLeaseId(object.key()).isPresent())
+                    .count();
+            backlog.addPending(WorkQueue.UPLOAD_LEASES, count);
+            return completedFuture(count == 0);
+          });
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.listguard.server.ownership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.TextFormat;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.read.StoreProbe;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists, reads and writes the ownership objects, each of which holds the terms of its cluster. */
+public record OwnershipObjects(
+    Scheduler scheduler, ReconcilerConfig config, ObjectStore store, StoreProbe probe) {
+  static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
+
+  private static final int MAX_OBJECT_BYTES = 4096;
+  private static final long MAX_TERM_MILLIS = Duration.ofDays(36_500).toMillis();
+
+  // What a cluster that records no terms uses: its default grace, and how it sizes a deadline.
+  private static final Duration UNRECORDED_GRACE = Duration.ofMinutes(2);
+  private static final long UNRECORDED_COPY_BYTES_PER_SECOND = 16 << 20;
+  private static final int UNRECORDED_WINDOW_FACTOR = 8;
+
+  /**
+   * One listing, which started after {@code startNanos} and after the store's {@code startTime}.
+   */
+  record Listing(
+      Optional<ObjectSummary> own, List<ObjectSummary> others, long startNanos, Instant startTime) {
+    boolean isEmpty() {
+      return own.isEmpty() && others.isEmpty();
+    }
+  }
+
+  String getOwnKey() {
+    return PREFIX + Long.toHexString(config.incarnation());
+  }
+
+  Duration getCheckInterval() {
+    return config.leaseDuration().dividedBy(2);
+  }
+
+  /** Returns the terms that this node's settings require. */
+  OwnershipTerms getOwnTerms() {
+    return createTerms(config.ownershipGrace(), config.getRequestWindow());
+  }
+
+  /**
+   * Returns the terms to assume for an owner that recorded none. Such an owner signs a request for
+   * as long as its claim lasts, which is longest for the largest copy in one request.
+   */
+  OwnershipTerms getUnrecordedTerms() {
+    Duration longestWindow =
+        config
+            .getRequestWindow()
+            .plusSeconds(config.maxSingleCopyBytes() / UNRECORDED_COPY_BYTES_PER_SECOND)
+            .multipliedBy(UNRECORDED_WINDOW_FACTOR);
+    return createTerms(Comparators.max(config.ownershipGrace(), UNRECORDED_GRACE), longestWindow)
+        .toBuilder()
+        .setUnboundedCompletions(true)
+        .build();
+  }
+
+  private OwnershipTerms createTerms(Duration grace, Duration requestWindow) {
+    Duration margin =
+        config
+            .lagBound()
+            .plus(config.getScanInterval())
+            .plus(requestWindow)
+            .plus(config.getVisibilityDelay());
+    return OwnershipTerms.newBuilder()
+        .setLifetimeMillis(getCheckInterval().plus(grace).toMillis())
+        .setMarginMillis(margin.toMillis())
+        .build();
+  }
+
+  /** Returns the shortest terms that cover both. */
+  static OwnershipTerms mergeTerms(OwnershipTerms first, OwnershipTerms second) {
+    return OwnershipTerms.newBuilder()
+        .setLifetimeMillis(Math.max(first.getLifetimeMillis(), second.getLifetimeMillis()))
+        .setMarginMillis(Math.max(first.getMarginMillis(), second.getMarginMillis()))
+        .setUnboundedCompletions(
+            first.getUnboundedCompletions() || second.getUnboundedCompletions())
+        .build();
+  }
+
+  public static Optional<OwnershipTerms> parseTerms(String text) {
+    var terms = OwnershipTerms.newBuilder();
+    try {
+      TextFormat.Parser.newBuilder().setAllowUnknownFields(true).build().merge(text, terms);
+    } catch (TextFormat.ParseException e) {
+      return Optional.empty();
+    }
+    return Math.min(terms.getLifetimeMillis(), terms.getMarginMillis()) > 0
+            && Math.max(terms.getLifetimeMillis(), terms.getMarginMillis()) <= MAX_TERM_MILLIS
+        ? Optional.of(terms.build())
+        : Optional.empty();
+  }
+
+  CompletableFuture<Listing> listObjects() {
+    long startNanos = scheduler.nanoTime();
+    List<ObjectSummary> objects = new ArrayList<>();
+    return store
+        .readClock()
+        .thenCompose(
+            startTime ->
+                probe
+                    .listObjects(
+                        PREFIX,
+                        page -> {
+                          objects.addAll(page);
+                          return completedFuture(true);
+                        })
+                    .thenApply(
+                        unused ->
+                            new Listing(
+                                objects.stream().filter(this::isOwn).findFirst(),
+                                objects.stream().filter(object -> !isOwn(object)).toList(),
+                                startNanos,
+                                startTime)));
+  }
+
+  private boolean isOwn(ObjectSummary object) {
+    return object.key().equals(getOwnKey());
+  }
+
+  /** Returns the terms in that version of {@code object}, if it has any. */
+  CompletableFuture<Optional<OwnershipTerms>> readTerms(ObjectSummary object) {
+    if (object.size() == 0 || object.size() > MAX_OBJECT_BYTES) {
+      return completedFuture(Optional.empty());
+    }
+    ByteBuffer content = ByteBuffer.allocate((int) object.size());
+    return store
+        .readObject(object.key(), object.etag(), 0, content)
+        .thenApply(unused -> parseTerms(UTF_8.decode(content.flip()).toString()));
+  }
+
+  /**
+   * Writes this cluster's object on the evidence of {@code listing}. The deadline keeps a paused
+   * node from undoing a later takeover.
+   */
+  CompletableFuture<String> putOwnObject(OwnershipTerms terms, Listing listing) {
+    return store.putObject(
+        getOwnKey(),
+        UTF_8.encode(TextFormat.printer().printToString(terms)),
+        ObjectMetadata.EMPTY,
+        listing.startTime().plus(config.getRequestWindow().multipliedBy(2)));
+  }
+}

@@ -1,0 +1,125 @@
+package io.listguard.server.reconciler.claim;
+
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.marker.MarkerFinder;
+import io.listguard.server.bucket.marker.MarkerRows;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Writes a {@link ClaimRowDecision}: it switches entries to their copies, and ends ownerships. */
+public record ClaimFinisher(
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    RetainedTombstones retainedTombstones,
+    ObjectClassifier classifier) {
+  /** Each claim that does not end gets a row of its own, for a later scan. */
+  void applyDecision(
+      Transaction transaction,
+      StoredRow row,
+      ClaimRowDecision decision,
+      Optional<DirectoryView> view,
+      Map<String, StoredRow> markers) {
+    List<StoredRow> remainingRows =
+        Stream.concat(
+                decision.postponed.stream().map(settled -> Map.of(settled.key(), settled.claim())),
+                decision.attempts.stream().map(attempt -> Map.of(attempt.key(), attempt.claim())))
+            .map(claim -> ClaimRows.createRow(rowKeys, claim))
+            .toList();
+    remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
+    row.delete(transaction);
+    remainingRows.forEach(remaining -> remaining.put(transaction));
+    decision.taskChanges.forEach(change -> change.accept(transaction));
+    decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
+    decision.replacedObjects.forEach(observed -> leaveObject(transaction, observed));
+    view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
+  }
+
+  private void leaveObject(Transaction transaction, ClaimObservation observed) {
+    String key = observed.settled().key();
+    rowKeys.locateOwnershipRow(key).delete(transaction);
+    long hiddenSecond = observed.settled().claim().getVersions().getHiddenEpochSecond();
+    if (observed.getEpochSecond() <= hiddenSecond) {
+      retainedTombstones.retainClaimed(transaction, key, hiddenSecond, /* verified= */ false);
+    }
+  }
+
+  private void endDelete(Transaction transaction, SettledClaim settled) {
+    rowKeys.locateOwnershipRow(settled.key()).delete(transaction);
+    if (StagingKeys.isNaturalKey(settled.key())) {
+      Claim claim = settled.claim();
+      retainedTombstones.retainClaimed(
+          transaction,
+          settled.key(),
+          Math.max(
+              classifier.getLatestOwnSecond(claim),
+              claim.getVersions().getAnyBeforeEpochSecond() - 1),
+          /* verified= */ true);
+    }
+  }
+
+  private void switchToCopies(
+      Transaction transaction,
+      DirectoryView view,
+      List<ClaimObservation> observations,
+      Map<String, StoredRow> markers) {
+    Map<SlotKey, WorkRecorder.ReleasedFile> sources = new LinkedHashMap<>();
+    for (ClaimObservation observed : observations) {
+      String key = observed.settled().key();
+      Claim.Write write = observed.settled().claim().getWrite();
+      SlotKey slot = view.getSlotKey(write.getName());
+      boolean marker = write.getName().equals(ReconcilerKeys.MARKER_NAME);
+      if (marker) {
+        StoredRow source = markers.get(write.getSourceMarkerKey());
+        ReconcilerKeys.locateMarker(slot.directoryId(), key)
+            .put(
+                transaction,
+                MarkerFinder.describeMarker(observed.object()).setAdopted(source != null).build());
+        if (source != null) {
+          MarkerRows.releaseMarker(transaction, recorder, source, /* anyBeforeSecond= */ 0);
+        }
+      } else {
+        Entry entry = view.getSlot(write.getName()).getEntry();
+        view.requireUnchanged(transaction, write.getName());
+        transaction.relocateEntry(slot, moveToCopy(entry, observed));
+        sources.put(
+            slot,
+            new WorkRecorder.ReleasedFile(
+                entry.getFile(), WorkRecorder.getCopiedVersions(entry, view.directory())));
+      }
+      if (marker || StagingKeys.isStagingKey(key)) {
+        recorder.addSlotTask(transaction, slot, Duration.ZERO);
+      }
+    }
+    recorder.releaseFiles(transaction, sources);
+  }
+
+  private static Entry moveToCopy(Entry entry, ClaimObservation observed) {
+    ObjectSummary copy = observed.object();
+    // At a staging key the ETag is always stored, which tells a copy from a client's upload.
+    boolean redundantEtag =
+        copy.etag().equals(entry.getFile().getEtag()) && !StagingKeys.isStagingKey(copy.key());
+    return entry.toBuilder()
+        .setFile(
+            entry.getFile().toBuilder()
+                .setObjectKey(copy.key())
+                .setCopyEpochSecond(observed.getEpochSecond())
+                .setObjectEtag(redundantEtag ? "" : copy.etag())
+                .clearRenameEpochSecond())
+        .build();
+  }
+}

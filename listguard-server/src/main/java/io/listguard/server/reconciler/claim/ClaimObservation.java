@@ -1,0 +1,17 @@
+package io.listguard.server.reconciler.claim;
+
+import io.listguard.objectstore.ObjectSummary;
+
+/** A settled claim, and the {@code object} that a LIST showed at its key. */
+record ClaimObservation(SettledClaim settled, ObjectState state, ObjectSummary object) {
+  /** What the store shows at a claimed key. */
+  enum ObjectState {
+    NONE,
+    EXPECTED,
+    FOREIGN
+  }
+
+  long getEpochSecond() {
+    return object.lastModified().getEpochSecond();
+  }
+}

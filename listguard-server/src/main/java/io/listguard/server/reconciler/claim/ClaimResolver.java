@@ -1,0 +1,118 @@
+package io.listguard.server.reconciler.claim;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.ReleasedObject;
+import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreClock;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lists the keys of the claims that have settled, and passes the result to the {@link
+ * ClaimDecider}.
+ *
+ * <p>Invariant: a claim outlives its effects. It is resolved only from a listing that started after
+ * the store's clock passed the deadline plus the visibility delay, so the store's answer is current
+ * for every key without a claim.
+ */
+public record ClaimResolver(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    WorkRecorder recorder,
+    StoreProbe probe,
+    StoreClock clock,
+    ConcurrencyLimiter directoryLimiter,
+    UploadFence fence,
+    ObjectClassifier classifier,
+    ClaimDecider decider) {
+
+  /** Resolves those of the claim {@code rows} that have settled. */
+  public CompletableFuture<Void> resolveClaims(List<StoredRow> rows) {
+    return clock
+        .readTime()
+        .thenCompose(
+            now -> {
+              Instant settledUpTo = now.minus(config.getVisibilityDelay());
+              List<SettledClaim> settled = new ArrayList<>();
+              List<StoredRow> unfencedRows = new ArrayList<>();
+              for (StoredRow row : rows) {
+                Map<String, Claim> claims = ClaimRows.parseClaims(row);
+                if (claims.values().stream()
+                    .allMatch(
+                        claim ->
+                            Instant.ofEpochSecond(claim.getDeadlineEpochSecond())
+                                .isBefore(settledUpTo))) {
+                  if (claims.values().stream().anyMatch(UploadFence::isRequired)) {
+                    unfencedRows.add(row);
+                  } else {
+                    claims.forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
+                  }
+                }
+              }
+              return CompletableFuture.allOf(
+                  fence.fenceClaims(unfencedRows), resolveSettled(settled));
+            });
+  }
+
+  /** Hands the released natural keys of {@code rows} over to delete claims. */
+  public CompletableFuture<Void> claimReleased(List<StoredRow> rows) {
+    List<SettledClaim> settled = new ArrayList<>();
+    for (StoredRow row : rows) {
+      ReleasedObject released = row.parse(ReleasedObject.parser());
+      WorkRecorder.parseReleasedEtags(row)
+          .forEach(
+              (key, etag) -> {
+                var claim =
+                    Claim.newBuilder()
+                        .setId(recorder.createToken())
+                        .setEtag(etag)
+                        .setVersions(
+                            released.getVersionsOrDefault(
+                                ReconcilerKeys.getLastName(key),
+                                ReleasedVersions.getDefaultInstance()));
+                settled.add(new SettledClaim(key, claim.build(), row));
+              });
+    }
+    return resolveSettled(settled);
+  }
+
+  private CompletableFuture<Void> resolveSettled(List<SettledClaim> claims) {
+    return directoryLimiter.runGroups(
+        claims, settled -> ReconcilerKeys.getParentPrefix(settled.key()), this::resolveSiblings);
+  }
+
+  private CompletableFuture<Void> resolveSiblings(String prefix, List<SettledClaim> claims) {
+    long observedNanos = scheduler.nanoTime();
+    return probe
+        .observeKeys(prefix, Lists.transform(claims, SettledClaim::key))
+        .thenCompose(
+            listing ->
+                Futures.mapAll(
+                    claims,
+                    settled ->
+                        classifier.classifyObject(settled, listing.objects().get(settled.key()))))
+        .thenCompose(
+            observations ->
+                Futures.runAll(
+                    Multimaps.index(
+                            observations,
+                            observed -> observed.settled().claim().getWrite().getDirectoryId())
+                        .asMap()
+                        .values(),
+                    group -> decider.resolveObservations(group, observedNanos)));
+  }
+}

@@ -1,0 +1,83 @@
+package io.listguard.server.reconciler.claim;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.write.ObjectWriter;
+import io.listguard.server.reconciler.claim.ClaimObservation.ObjectState;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the object at a claimed key is the one that the claim wrote or is to delete. */
+public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
+  CompletableFuture<ClaimObservation> classifyObject(
+      SettledClaim settled, @Nullable ObjectSummary object) {
+    if (object == null) {
+      return completedFuture(
+          new ClaimObservation(
+              settled, ObjectState.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
+    }
+    return isExpectedObject(settled.claim(), object)
+        .thenApply(
+            expected ->
+                new ClaimObservation(
+                    settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object));
+  }
+
+  /**
+   * Reclassifies an expected copy as foreign if HEAD shows that version without the claim's stamp.
+   */
+  CompletableFuture<ClaimObservation> classifyByStamp(ClaimObservation observed) {
+    SettledClaim settled = observed.settled();
+    return probe
+        .findHead(settled.key())
+        .thenApply(
+            head ->
+                head.isPresent()
+                        && head.get().summary().lastModified().getEpochSecond()
+                            >= observed.getEpochSecond()
+                        && !ObjectWriter.hasStamp(head.get(), settled.claim())
+                    ? new ClaimObservation(settled, ObjectState.FOREIGN, observed.object())
+                    : observed);
+  }
+
+  /** An ETag does not identify a version, since a direct writer may store the same bytes again. */
+  private CompletableFuture<Boolean> isExpectedObject(Claim claim, ObjectSummary object) {
+    long second = object.lastModified().getEpochSecond();
+    if (second < claim.getVersions().getAnyBeforeEpochSecond()) {
+      return completedFuture(true);
+    }
+    if (!claim.hasWrite() && second > getLatestOwnSecond(claim)) {
+      return completedFuture(false);
+    }
+    return isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())
+        ? completedFuture(true)
+        : probe
+            .findHead(object.key())
+            .thenApply(
+                head ->
+                    head.isPresent()
+                        && head.get().summary().etag().equals(object.etag())
+                        && ObjectWriter.hasStamp(head.get(), claim));
+  }
+
+  static boolean isEmptyMarker(Claim claim, ObjectSummary object) {
+    return object.key().endsWith("/")
+        && object.size() == 0
+        && claim.getWrite().getSourceMarkerKey().isEmpty();
+  }
+
+  /** Returns the latest date of the version that {@code claim} wrote or is to delete. */
+  long getLatestOwnSecond(Claim claim) {
+    if (claim.getVersions().getEpochSecond() != 0) {
+      return claim.getVersions().getEpochSecond();
+    }
+    return claim.getDeadlineEpochSecond() == 0
+        ? Long.MAX_VALUE
+        : config.getLatestWriteSecond(claim.getDeadlineEpochSecond());
+  }
+}

@@ -1,0 +1,286 @@
+package io.listguard.server.reconciler.copy;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.queue.PendingSlot;
+import io.listguard.server.bucket.queue.Problems;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreClock;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.write.ClaimAttempt;
+import io.listguard.server.bucket.write.ClaimSender;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.NamedSlot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Starts the copy of each file to its natural key.
+ *
+ * <p>Invariant: a copy overwrites nothing and lands under no locked prefix. Its key is found
+ * unowned and then absent from the store, and the claim commits only if the key is still unowned
+ * and the file's slot and path are unchanged. No other file can have claimed the key in between.
+ */
+public record Relocator(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    StoreProbe probe,
+    StoreClock clock,
+    ClaimSender sender) {
+  private static final String SUCCESS_NAME = "_SUCCESS";
+
+  /** Allows for the clocks of the nodes that dated {@code _SUCCESS} and its siblings. */
+  private static final long MODIFICATION_TIME_MARGIN_MILLIS = 5000;
+
+  /** The check is repeated at every scan, and usually ends at its first file. */
+  private static final int OUTPUT_CHECK_PAGE_SIZE = 256;
+
+  public CompletableFuture<Void> relocateFiles(
+      DirectoryView view, List<PendingSlot> files, ChangeBatch changes) {
+    return new Relocation(
+            view, files, changes, (transaction, file) -> file.row().delete(transaction))
+        .run()
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Starts the copies that nothing blocks among the slots of {@code view}, without reading their
+   * tasks, and returns the names. A claim supersedes any task of the same slot version. The caller
+   * queues tasks for the other files.
+   */
+  CompletableFuture<Set<String>> relocateUnblockedFiles(DirectoryView view) {
+    Transaction locator = index.beginBackgroundTransaction();
+    List<PendingSlot> files = new ArrayList<>();
+    view.slots()
+        .forEach(
+            (name, slot) -> {
+              if (DirectoryView.needsCopy(slot.getEntry(), view.prefix() + name)
+                  && !WorkRecorder.isTemporaryName(name)) {
+                var row =
+                    new StoredRow(
+                        ReconcilerKeys.locateSlotTask(locator, view.getSlotKey(name)),
+                        ByteString.EMPTY);
+                files.add(new PendingSlot(row, name, SlotTask.getDefaultInstance()));
+              }
+            });
+    BiConsumer<Transaction, PendingSlot> deleteTask =
+        (transaction, file) -> {
+          SlotKey key = view.getSlotKey(file.name());
+          ReconcilerKeys.locateSlotTask(transaction, key).delete(transaction);
+          WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, view.getSlot(file.name()));
+        };
+    var discardedChanges = new ChangeBatch(index);
+    return new Relocation(view, files, discardedChanges, deleteTask)
+        .run()
+        .thenApply(
+            started ->
+                started.stream()
+                    .map(attempt -> attempt.claim().getWrite().getName())
+                    .collect(Collectors.toSet()));
+  }
+
+  /** Narrows the files of one directory down to those that can be copied now. */
+  private final class Relocation {
+    private final DirectoryView view;
+    private final ChangeBatch changes;
+    private final BiConsumer<Transaction, PendingSlot> deleteTask;
+    private final Map<String, PendingSlot> candidates = new LinkedHashMap<>();
+    private final List<ClaimAttempt> attempts = new ArrayList<>();
+
+    Relocation(
+        DirectoryView view,
+        List<PendingSlot> files,
+        ChangeBatch changes,
+        BiConsumer<Transaction, PendingSlot> deleteTask) {
+      this.deleteTask = deleteTask;
+      this.view = view;
+      this.changes = changes;
+      // In partition order, so that a batch of claims involves few partitions.
+      files.stream()
+          .filter(this::hasSettledSource)
+          .sorted(Comparator.comparingInt(file -> file.row().address().partition()))
+          .forEach(file -> candidates.put(view.prefix() + file.name(), file));
+    }
+
+    /** Within the lag bound of a direct overwrite, a copy could still read the replaced version. */
+    private boolean hasSettledSource(PendingSlot file) {
+      return !occupiesNaturalKey(file)
+          || clock.isSettled(
+              view.directory().getRenameSecond(view.getSlot(file.name()).getEntry()));
+    }
+
+    /** Returns the attempts that were started. */
+    CompletableFuture<List<ClaimAttempt>> run() {
+      if (candidates.isEmpty()) {
+        return completedFuture(List.of());
+      }
+      return rowFinder
+          .isPrefixLocked(view.prefix())
+          .thenCompose(locked -> locked ? completedFuture(List.of()) : claimFreeKeys());
+    }
+
+    private CompletableFuture<List<ClaimAttempt>> claimFreeKeys() {
+      List.copyOf(candidates.keySet()).stream()
+          .filter(key -> !StoreProbe.isWithinKeyLimit(key))
+          .forEach(key -> rejectCopy(key, Problems.describeLongKey(key)));
+      return deferEarlySuccessFile()
+          .thenCompose(unused -> rowFinder.findOwned(candidates.keySet()))
+          .thenAccept(owned -> owned.keySet().forEach(this::deferCopy))
+          .thenCompose(unused -> claimAbsentKeys());
+    }
+
+    private CompletableFuture<List<ClaimAttempt>> claimAbsentKeys() {
+      long observedNanos = scheduler.nanoTime();
+      return probe
+          .observeKeys(view.prefix(), candidates.keySet())
+          .thenCompose(
+              observation -> {
+                observation
+                    .objects()
+                    .keySet()
+                    .forEach(key -> rejectCopy(key, Problems.describeForeignObject(key)));
+                candidates.forEach(this::addAttempt);
+                return sender.startAttempts(
+                    Lists.transform(attempts, List::of), observedNanos, view::requireUnmoved);
+              });
+    }
+
+    private CompletableFuture<Void> deferEarlySuccessFile() {
+      String key = view.prefix() + SUCCESS_NAME;
+      if (!candidates.containsKey(key)) {
+        return completedFuture(null);
+      }
+      long createdMillis = view.getSlot(SUCCESS_NAME).getEntry().getModificationTimeMillis();
+      return areFilesAtNaturalKeys(
+              view.directory().getId(),
+              view.prefix(),
+              createdMillis + MODIFICATION_TIME_MARGIN_MILLIS)
+          .thenAccept(
+              atNaturalKeys -> {
+                if (!atNaturalKeys) {
+                  deferCopy(key);
+                }
+              });
+    }
+
+    /** A file that waits for long while it occupies another natural key may be part of a cycle. */
+    private void deferCopy(String key) {
+      PendingSlot file = requireNonNull(candidates.remove(key));
+      if (!occupiesNaturalKey(file)) {
+        return;
+      }
+      long blockedTimestamp = file.task().getBlockedTimestamp();
+      if (blockedTimestamp == 0) {
+        changes.replaceRow(
+            file.row(), file.task().toBuilder().setBlockedTimestamp(view.timestamp()).build());
+      } else if (view.timestamp() - blockedTimestamp > config.getDeleteDuration().toNanos()) {
+        moveToStagingKey(file);
+      }
+    }
+
+    private void rejectCopy(String key, String problem) {
+      PendingSlot file = requireNonNull(candidates.remove(key));
+      if (occupiesNaturalKey(file)) {
+        moveToStagingKey(file);
+      } else {
+        file.reportProblem(recorder, changes, problem);
+      }
+    }
+
+    private boolean occupiesNaturalKey(PendingSlot file) {
+      return StagingKeys.isNaturalKey(
+          view.getSlot(file.name()).getEntry().getFile().getObjectKey());
+    }
+
+    private void moveToStagingKey(PendingSlot file) {
+      addAttempt(
+          new StagingKeys(config.incarnation())
+              .createUnleasedKey(
+                  CopyOrigin.ofFile(view.getSlot(file.name()).getEntry()), scheduler.getRandom()),
+          file);
+    }
+
+    private void addAttempt(String key, PendingSlot file) {
+      attempts.add(
+          sender.createWrite(
+              view,
+              file.name(),
+              key,
+              transaction -> {
+                view.requireUnchanged(transaction, file.name());
+                deleteTask.accept(transaction, file);
+              }));
+    }
+  }
+
+  /** Returns whether the subtree's files up to {@code latestMillis} are at their natural keys. */
+  private CompletableFuture<Boolean> areFilesAtNaturalKeys(
+      long directoryId, String prefix, long latestMillis) {
+    return views.scanSlots(
+        directoryId,
+        /* tombstones= */ false,
+        OUTPUT_CHECK_PAGE_SIZE,
+        page -> {
+          Queue<NamedSlot> subdirectories = new ArrayDeque<>();
+          for (NamedSlot named : page) {
+            Entry entry = named.getSlot().getEntry();
+            if (named.getName().equals(SUCCESS_NAME)
+                || WorkRecorder.isTemporaryName(named.getName())
+                || entry.getModificationTimeMillis() > latestMillis) {
+              continue;
+            }
+            if (entry.hasDirectory()) {
+              subdirectories.add(named);
+            } else if (DirectoryView.needsCopy(entry, prefix + named.getName())) {
+              return completedFuture(false);
+            }
+          }
+          var atNaturalKeys = new AtomicBoolean(true);
+          return Futures.repeatWhile(
+                  () -> {
+                    NamedSlot child = subdirectories.poll();
+                    if (child == null) {
+                      return completedFuture(false);
+                    }
+                    long childId = child.getSlot().getEntry().getDirectory().getDirectoryId();
+                    return areFilesAtNaturalKeys(
+                            childId, prefix + child.getName() + "/", latestMillis)
+                        .thenAccept(atNaturalKeys::set)
+                        .thenApply(unused -> atNaturalKeys.get());
+                  })
+              .thenApply(unused -> atNaturalKeys.get());
+        });
+  }
+}

@@ -1,0 +1,174 @@
+package io.listguard.server.reconciler.delete;
+
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.marker.MarkerFinder;
+import io.listguard.server.bucket.marker.MarkerRows;
+import io.listguard.server.bucket.proto.DirectoryTask;
+import io.listguard.server.bucket.proto.Marker;
+import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.queue.SubtreeWalker;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.PathResolver;
+import io.listguard.server.namespace.RenameDates;
+import io.listguard.server.namespace.StoreRecords;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Visits deleted directories. */
+public record DirectoryPurger(
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    RetainedTombstones retainedTombstones,
+    SubtreeWalker walker) {
+  /** Releases every object and removes every row of the directories. */
+  public CompletableFuture<Void> purgeDeleted(List<StoredRow> rows) {
+    return walker.runTasks(rows, this::purgeDirectory);
+  }
+
+  private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {
+    long directoryId = ReconcilerKeys.getId(row);
+
+    Function<List<NamedSlot>, CompletableFuture<Boolean>> purgePage =
+        page ->
+            walker.changeSlots(
+                directoryId,
+                page,
+                (transaction, slots) -> purgeSlots(transaction, directoryId, task, slots));
+    return walker
+        .visitSlots(directoryId, /* tombstones= */ false, purgePage)
+        .thenCompose(
+            unused ->
+                walker.visitSlots(
+                    directoryId,
+                    /* tombstones= */ true,
+                    page -> retainFiles(task, page).thenCompose(retained -> purgePage.apply(page))))
+        .thenCompose(unused -> deleteSlotTasks(directoryId))
+        .thenCompose(unused -> rowFinder.readMarkers(directoryId))
+        .thenCompose(
+            markers ->
+                ChangeBatch.finishTask(
+                    index,
+                    row,
+                    transaction -> {
+                      markers.forEach(marker -> purgeMarker(transaction, marker, task));
+                      ReconcilerKeys.locateById(Table.MOVED_DIRECTORY, directoryId)
+                          .delete(transaction);
+                      transaction.dropDirectory(directoryId);
+                    }));
+  }
+
+  /**
+   * The entries of a directory that was deleted as empty are objects that the store did not list
+   * yet, and that its prefix lock has imported since. Nobody asked to delete them, so they return
+   * to the store.
+   */
+  private void purgeSlots(
+      Transaction transaction, long directoryId, DirectoryTask task, List<NamedSlot> slots) {
+    Removal removal = task.getRemoval();
+    var renames = new RenameDates(task.getRenameEpochSecondsList());
+    boolean nonRecursive = Removals.isNonRecursive(removal);
+    Map<SlotKey, WorkRecorder.ReleasedFile> files = new LinkedHashMap<>();
+    for (NamedSlot named : slots) {
+      var key = new SlotKey(directoryId, named.getName());
+      Entry entry = named.getSlot().getEntry();
+      transaction.requireVersion(key, named.getSlot().getVersion());
+      transaction.clearSlot(key);
+      if (entry.hasDirectory()) {
+        PathResolver.deleteLink(transaction, entry.getDirectory().getDirectoryId());
+        recorder.addDeletedDirectory(
+            transaction,
+            entry.getDirectory(),
+            task.getPrefix() + key.name() + "/",
+            nonRecursive
+                ? removal.toBuilder().setKind(Removal.Kind.EMPTIED_PARENT).build()
+                : removal,
+            renames);
+      } else if (entry.hasFile() && nonRecursive) {
+        rowKeys.locateOwnershipRow(entry.getFile().getObjectKey()).delete(transaction);
+      } else if (entry.hasFile()) {
+        ReleasedVersions.Builder versions =
+            entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())
+                ? WorkRecorder.getVersionsBefore(entry, removal.getLatestEpochSecond() + 1)
+                : WorkRecorder.getRenamedVersions(entry, renames);
+        files.put(key, new WorkRecorder.ReleasedFile(entry.getFile(), versions.build()));
+      }
+    }
+    recorder.releaseFiles(transaction, files);
+  }
+
+  /**
+   * The prefix of a directory that was deleted as empty shows again, so its deletes must outlive
+   * it. Those from before its last rename were of other keys.
+   */
+  private CompletableFuture<Void> retainFiles(DirectoryTask task, List<NamedSlot> tombstones) {
+    Map<String, Long> seconds = new LinkedHashMap<>();
+    if (Removals.isNonRecursive(task.getRemoval())) {
+      long renameSecond = task.getRenameEpochSecondsList().stream().reduce(0L, Math::max);
+      for (NamedSlot named : tombstones) {
+        Removal removal = named.getSlot().getRemoval();
+        long second = removal.getLatestEpochSecond();
+        if (removal.getKind() == Removal.Kind.FILE
+            && Removals.isDated(removal)
+            && second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS >= renameSecond) {
+          seconds.put(task.getPrefix() + named.getName(), Math.max(second, renameSecond));
+        }
+      }
+    }
+    return retainedTombstones.retainAtPath(seconds);
+  }
+
+  private void purgeMarker(Transaction transaction, StoredRow marker, DirectoryTask task) {
+    Removal removal = task.getRemoval();
+    if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())) {
+      marker.delete(transaction);
+      rowKeys.locateOwnershipRow(MarkerRows.getObjectKey(marker)).delete(transaction);
+    } else {
+      long anyBeforeSecond = 0;
+      if (Removals.isDated(removal) && !Removals.isNonRecursive(removal)) {
+        long second =
+            MarkerRows.getMarkerKeys(task.getPrefix()).contains(MarkerRows.getObjectKey(marker))
+                ? removal.getLatestEpochSecond()
+                : new RenameDates(task.getRenameEpochSecondsList())
+                    .findFirstRename(marker.parse(Marker.parser()).getEpochSecond());
+        anyBeforeSecond = second + 1;
+      }
+      MarkerRows.releaseMarker(transaction, recorder, marker, anyBeforeSecond);
+    }
+  }
+
+  /** Under a temporary name, the tasks would otherwise be pending for the whole copy delay. */
+  private CompletableFuture<Void> deleteSlotTasks(long directoryId) {
+    Layout layout = index.getLayout(directoryId);
+    Set<Integer> partitions = new TreeSet<>(layout.getPartitions());
+    partitions.add(DirectoryIds.getLinkPartition(directoryId));
+    return rowFinder.scanRows(
+        List.copyOf(partitions),
+        ReconcilerKeys.newSlotTaskKey(layout),
+        page -> {
+          var changes = new ChangeBatch(index);
+          page.forEach(task -> changes.add(task, task.address()::delete));
+          return changes.commit().thenApply(unused -> true);
+        });
+  }
+}

@@ -1,0 +1,108 @@
+package io.listguard.server.reconciler.prune;
+
+import com.google.common.collect.Maps;
+import io.listguard.common.Futures;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.namespace.StoreRecords;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Prunes retained tombstones. A row is removed only after the retention, and only if the store then
+ * shows nothing that it hides. Otherwise it stays until a later sweep.
+ */
+public record RetainedTombstoneSweeper(
+    RetainedTombstones retained, StoreProbe probe, StoreFilter filter, Duration retention) {
+  public CompletableFuture<Void> sweepPartition(int partition) {
+    return retained
+        .rows()
+        .scanRows(
+            List.of(partition),
+            Table.RETAINED_TOMBSTONE.newKey(),
+            page -> sweepPage(page).thenApply(unused -> true));
+  }
+
+  private CompletableFuture<Void> sweepPage(List<StoredRow> page) {
+    long now = retained.index().getLatestTimestamp();
+    Map<String, Map<String, StoredRow>> objectsByPrefix = new LinkedHashMap<>();
+    List<StoredRow> prefixes = new ArrayList<>();
+    for (StoredRow row : page) {
+      if (now - RetainedTombstones.parse(row).getCreatedTimestamp() < retention.toNanos()) {
+        continue;
+      }
+      String key = ReconcilerKeys.getRetainedKey(row);
+      if (ReconcilerKeys.isRetainedPrefix(row)) {
+        prefixes.add(row);
+      } else {
+        objectsByPrefix
+            .computeIfAbsent(ReconcilerKeys.getParentPrefix(key), unused -> new LinkedHashMap<>())
+            .put(key, row);
+      }
+    }
+    var changes = new ChangeBatch(retained.index());
+    return CompletableFuture.allOf(
+            Futures.runAll(
+                objectsByPrefix.entrySet(),
+                siblings ->
+                    findAbsent(siblings.getKey(), siblings.getValue(), now)
+                        .thenAccept(rows -> rows.forEach(changes::deleteRow))),
+            Futures.runAll(
+                prefixes,
+                row ->
+                    isPrefixNeeded(ReconcilerKeys.getRetainedKey(row))
+                        .thenAccept(
+                            found -> {
+                              if (!found) {
+                                changes.deleteRow(row);
+                              }
+                            })))
+        .thenCompose(unused -> changes.commit());
+  }
+
+  /** SeaweedFS, and MinIO with versions, go on listing a common prefix that has no object. */
+  private CompletableFuture<Boolean> isPrefixNeeded(String prefix) {
+    return filter
+        .hasObject(prefix)
+        .thenCompose(
+            occupied ->
+                occupied
+                    ? filter.hasHiddenObject(prefix)
+                    : probe
+                        .observeKeys(
+                            ReconcilerKeys.getParentPrefix(
+                                prefix.substring(0, prefix.length() - 1)),
+                            List.of(prefix))
+                        .thenApply(observation -> observation.contains(prefix)));
+  }
+
+  /** Returns those of {@code rowsByKey} that hide nothing. */
+  private CompletableFuture<Collection<StoredRow>> findAbsent(
+      String prefix, Map<String, StoredRow> rowsByKey, long since) {
+    return probe
+        .observeKeys(prefix, rowsByKey.keySet())
+        .thenCompose(
+            observation ->
+                filter
+                    .filterObjects(observation.objects().values(), StoreRecords.NO_CUTOFF, since)
+                    .thenApply(
+                        visible -> {
+                          Set<String> hiddenKeys = new HashSet<>(observation.objects().keySet());
+                          visible.forEach(object -> hiddenKeys.remove(object.key()));
+                          return Maps.filterKeys(rowsByKey, key -> !hiddenKeys.contains(key))
+                              .values();
+                        }));
+  }
+}

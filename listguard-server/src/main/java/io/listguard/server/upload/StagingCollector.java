@@ -1,0 +1,229 @@
+package io.listguard.server.upload;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.write.ObjectWriter;
+import io.listguard.server.index.coordinator.Index;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Deletes staging objects. Their keys are never reused, so no claim and no deadline is needed.
+ *
+ * <p>Invariant: a committed staging object has an ownership row until its delete was acknowledged,
+ * and until {@link StagingCommits} no longer needs that row. An object counts as abandoned only if
+ * its lease is found revoked, which rules out a later commit, and then no partition has such a row.
+ * Neither fact depends on the lag bound.
+ */
+public record StagingCollector(
+    Scheduler scheduler,
+    ReconcilerConfig config,
+    Index index,
+    ReconcilerKeys rowKeys,
+    WorkRecorder recorder,
+    RowFinder rowFinder,
+    StoreProbe probe,
+    ReconcilerMonitor monitor,
+    ConcurrencyLimiter scanLimiter,
+    LeaseService leases,
+    ObjectWriter writer,
+    StagingKeys stagingKeys) {
+  private static final int MAX_SWEPT_KEYS_PER_LAG_BOUND = 200_000;
+
+  private record Release(StoredRow row, Map<String, String> etags) {}
+
+  public CompletableFuture<Void> revokeLeases(List<StoredRow> expiredLeases) {
+    var changes = new ChangeBatch(index);
+    expiredLeases.forEach(
+        lease -> changes.add(lease, transaction -> LeaseService.revokeLease(transaction, lease)));
+    return changes.commit();
+  }
+
+  public CompletableFuture<Void> deleteReleased(List<StoredRow> rows) {
+    List<Release> releases =
+        rows.stream().map(row -> new Release(row, WorkRecorder.parseReleasedEtags(row))).toList();
+    return Futures.runAll(
+        ChangeBatch.partitionByWeight(
+            releases, release -> release.etags().size(), ObjectStore.MAX_KEYS_PER_REQUEST),
+        batch -> scanLimiter.run(() -> deleteBatch(batch)));
+  }
+
+  private CompletableFuture<Void> deleteBatch(List<Release> releases) {
+    // An ownership row is in the partition of the release, unless the file was renamed or split
+    // off.
+    Map<String, Integer> likelyPartitions = new LinkedHashMap<>();
+    for (Release release : releases) {
+      release
+          .etags()
+          .keySet()
+          .forEach(key -> likelyPartitions.put(key, release.row().address().partition()));
+    }
+    return findDeletable(likelyPartitions.keySet())
+        .thenCompose(this::deleteObjects)
+        .thenComposeAsync(
+            deletedKeys ->
+                rowFinder
+                    .findOwnershipRows(
+                        List.copyOf(deletedKeys),
+                        Function.identity(),
+                        key -> requireNonNull(likelyPartitions.get(key)))
+                    .thenCompose(
+                        owners -> {
+                          var changes = new ChangeBatch(index);
+                          releases.forEach(
+                              release -> endRelease(release, deletedKeys, owners, changes));
+                          return changes.commit();
+                        }),
+            scheduler);
+  }
+
+  private CompletableFuture<List<String>> findDeletable(Set<String> keys) {
+    Map<Boolean, List<String>> byNeed =
+        keys.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    key ->
+                        stagingKeys.parseLeaseId(key).isPresent()
+                            && StagingCommits.needsOwnershipRow(key)));
+    return findRevoked(requireNonNull(byNeed.get(true)), leases::hasEnded)
+        .thenApply(
+            revoked ->
+                Stream.concat(revoked.stream(), requireNonNull(byNeed.get(false)).stream())
+                    .toList());
+  }
+
+  /** Returns the keys that were deleted. */
+  private CompletableFuture<Set<String>> deleteObjects(List<String> keys) {
+    return keys.isEmpty()
+        ? completedFuture(Set.of())
+        : writer
+            .deleteObjects(keys)
+            .thenApply(
+                failures ->
+                    Sets.difference(new LinkedHashSet<>(keys), failures.keySet()).immutableCopy());
+  }
+
+  /** The other objects of {@code release} are released again, for a later attempt. */
+  private void endRelease(
+      Release release,
+      Set<String> allDeletedKeys,
+      Map<String, StoredRow> owners,
+      ChangeBatch changes) {
+    Set<String> deletedKeys =
+        Sets.intersection(release.etags().keySet(), allDeletedKeys).immutableCopy();
+    changes.add(
+        release.row().address().partition(),
+        release.etags().size(),
+        transaction -> {
+          release.row().delete(transaction);
+          deletedKeys.stream()
+              .flatMap(key -> Stream.ofNullable(owners.get(key)))
+              .forEach(owner -> owner.address().delete(transaction));
+          if (deletedKeys.size() < release.etags().size()) {
+            recorder.releaseObjects(
+                transaction,
+                release.row().address().partition(),
+                Maps.filterKeys(release.etags(), key -> !deletedKeys.contains(key)));
+          }
+        },
+        () ->
+            monitor.countEvents(
+                ReconcilerMonitor.Event.DELETED_STAGING_OBJECT, deletedKeys.size()));
+  }
+
+  /** Deletes the objects and aborts the multipart uploads whose commit never arrived. */
+  public CompletableFuture<Void> sweepAbandoned() {
+    return probe
+        .listObjects(
+            StagingKeys.PREFIX,
+            objects ->
+                findRevoked(Lists.transform(objects, ObjectSummary::key), leases::isRevoked)
+                    .thenCompose(this::deleteUnowned)
+                    .thenCompose(unused -> paceSweep(objects.size()))
+                    .thenApply(unused -> true))
+        .thenCompose(
+            unused ->
+                writer.abortUploads(
+                    StagingKeys.PREFIX,
+                    pending ->
+                        findRevoked(List.of(pending.upload().key()), leases::isRevoked)
+                            .thenApply(keys -> !keys.isEmpty())));
+  }
+
+  /** Under load there are millions of staging objects, and nearly all are committed. */
+  private CompletableFuture<Void> paceSweep(int keyCount) {
+    return scheduler.sleep(
+        config.lagBound().multipliedBy(keyCount).dividedBy(MAX_SWEPT_KEYS_PER_LAG_BOUND));
+  }
+
+  /** Returns those of the sorted {@code keys} whose lease is revoked, in the same order. */
+  private CompletableFuture<List<String>> findRevoked(
+      List<String> keys, BiFunction<Long, Long, CompletableFuture<Boolean>> isRevoked) {
+    Map<Long, List<String>> keysByLease = new LinkedHashMap<>();
+    for (String key : keys) {
+      stagingKeys
+          .parseLeaseId(key)
+          .ifPresent(
+              leaseId ->
+                  keysByLease.computeIfAbsent(leaseId, unused -> new ArrayList<>()).add(key));
+    }
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                Futures.mapAll(
+                    keysByLease.entrySet(),
+                    lease ->
+                        isRevoked
+                            .apply(lease.getKey(), timestamp)
+                            .thenApply(revoked -> revoked ? lease.getValue() : List.<String>of())))
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<Void> deleteUnowned(List<String> keys) {
+    if (keys.isEmpty()) {
+      return completedFuture(null);
+    }
+    Map<ByteString, String> unowned =
+        new LinkedHashMap<>(Maps.uniqueIndex(keys, ReconcilerKeys::getOwnedKey));
+    return rowFinder
+        .scanRows(
+            rowKeys.getPartitions(),
+            ReconcilerKeys.getOwnedKey(Collections.min(keys)),
+            RowFinder.getSuccessor(ReconcilerKeys.getOwnedKey(Collections.max(keys))),
+            page -> {
+              page.forEach(row -> unowned.remove(row.address().key()));
+              return completedFuture(true);
+            })
+        .thenCompose(unused -> deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
+  }
+}

@@ -1,0 +1,148 @@
+package io.listguard.server.upload;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Ascii;
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.StagingKeySuffix;
+import io.listguard.protocol.StagingKeySuffix.Binding;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.bucket.proto.Lease;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+
+/**
+ * Lets each staging key be committed once.
+ *
+ * <p>Invariant: until its lease is revoked, a committed key has a record that every other commit of
+ * it would meet. That is its ownership row, whose partition follows from the key: the shard to
+ * which the key is bound, or else the lease's partition. A key for any path, and a bound key that
+ * is committed in another slot, are instead listed in the lease's row.
+ */
+final class StagingCommits {
+  private static final int MAX_LISTED_KEYS_PER_LEASE = 10_000;
+
+  private final Index index;
+
+  /**
+   * The hashes of recently planned keys. Only a key that is planned again, as after a conflict, is
+   * worth a read to turn that conflict into a refusal.
+   */
+  private final AtomicIntegerArray plannedHashes = new AtomicIntegerArray(1 << 16);
+
+  StagingCommits(Index index) {
+    this.index = index;
+  }
+
+  /** Returns whether the ownership row of {@code objectKey} may be the record of its commit. */
+  static boolean needsOwnershipRow(String objectKey) {
+    return !StagingKeySuffix.isForAnyPath(objectKey);
+  }
+
+  /** Returns whether a commit of {@code objectKey} in {@code slot} leaves its lease unchanged. */
+  static boolean isUnlisted(SlotKey slot, String objectKey) {
+    return StagingKeySuffix.parseBinding(objectKey)
+        .map(new Binding(slot.directoryId(), NamespacePath.hashName(slot.name()))::equals)
+        .orElseGet(() -> !StagingKeySuffix.isForAnyPath(objectKey));
+  }
+
+  /** Makes {@code transaction} the only commit of {@code objectKey}, whose lease it must check. */
+  CompletableFuture<Void> recordCommit(
+      Transaction transaction, SlotKey slot, String objectKey, StoredRow leaseRow, Lease lease) {
+    long leaseId = ReconcilerKeys.getId(leaseRow);
+    if (lease.getCommittedKeysList().contains(StagingKeySuffix.parseRandomPart(objectKey))) {
+      throw createKeyError(objectKey, "has already been committed");
+    }
+    int slotPartition = transaction.getPartition(slot);
+    if (StagingKeySuffix.isForAnyPath(objectKey)) {
+      listKey(transaction, objectKey, leaseRow, lease);
+      return insertRow(transaction, objectKey, slotPartition, List.of(slotPartition));
+    }
+    if (StagingKeySuffix.parseBinding(objectKey).isEmpty()) {
+      int leasePartition = DirectoryIds.getLinkPartition(leaseId);
+      return insertRow(
+          transaction, objectKey, leasePartition, List.of(leasePartition, slotPartition));
+    }
+    if (!isUnlisted(slot, objectKey)) {
+      // The move makes every node read the lease again before it commits the key in its own slot.
+      listKey(transaction, objectKey, leaseRow, lease);
+      transaction.recordInvalidation(leaseId);
+      return insertRow(
+          transaction,
+          objectKey,
+          slotPartition,
+          IntStream.range(0, index.getPartitionCount()).boxed().toList());
+    }
+    // A split leaves the rows of earlier commits in shard 0, which gets no more for this name.
+    Layout layout = transaction.getLayout(slot.directoryId());
+    boolean mayPrecedeSplit =
+        lease.getIssueTimestamp() < layout.epoch() && slotPartition != layout.getShardPartition(0);
+    return CompletableFuture.allOf(
+        insertRow(transaction, objectKey, slotPartition, List.of(slotPartition)),
+        mayPrecedeSplit
+            ? requireNoRow(objectKey, List.of(layout.getShardPartition(0)))
+            : completedFuture(null));
+  }
+
+  private static void listKey(
+      Transaction transaction, String objectKey, StoredRow leaseRow, Lease lease) {
+    if (lease.getCommittedKeysCount() >= MAX_LISTED_KEYS_PER_LEASE) {
+      throw createKeyError(
+          objectKey,
+          "exceeds the limit of "
+              + MAX_LISTED_KEYS_PER_LEASE
+              + " keys per lease that were not made for their path and directory");
+    }
+    leaseRow.replace(
+        transaction,
+        lease.toBuilder().addCommittedKeys(StagingKeySuffix.parseRandomPart(objectKey)).build());
+  }
+
+  /** Writes the ownership row, on condition that none of {@code checkedPartitions} has one. */
+  private CompletableFuture<Void> insertRow(
+      Transaction transaction, String objectKey, int partition, List<Integer> checkedPartitions) {
+    var row = new RowAddress(partition, ReconcilerKeys.getOwnedKey(objectKey));
+    checkedPartitions.forEach(checked -> transaction.requireRow(checked, row.key(), null));
+    row.putEmpty(transaction);
+    int hash = objectKey.hashCode();
+    return plannedHashes.getAndSet(Math.floorMod(hash, plannedHashes.length()), hash) == hash
+        ? requireNoRow(objectKey, checkedPartitions)
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<Void> requireNoRow(String objectKey, List<Integer> partitions) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                Futures.mapAll(
+                    partitions,
+                    partition ->
+                        index.getRow(partition, ReconcilerKeys.getOwnedKey(objectKey), timestamp)))
+        .thenAccept(
+            rows -> {
+              if (rows.stream().anyMatch(Optional::isPresent)) {
+                throw createKeyError(objectKey, "has already been committed");
+              }
+            });
+  }
+
+  static RequestException createKeyError(String objectKey, String reason) {
+    return new RequestException(
+        ErrorCode.PERMISSION_DENIED,
+        "object_key '" + Ascii.truncate(objectKey, 200, "...") + "' " + reason);
+  }
+}
