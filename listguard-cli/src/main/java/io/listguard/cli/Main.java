@@ -29,6 +29,8 @@ import picocli.CommandLine.Command;
       MoveCommand.class,
       RemoveCommand.class,
       DiskUsageCommand.class,
+      ProtectCommand.class,
+      UnprotectCommand.class,
       ImportCommand.class,
       AwaitConvergedCommand.class,
       FsckCommand.class,

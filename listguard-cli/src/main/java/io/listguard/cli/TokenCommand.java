@@ -4,22 +4,25 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Settings;
+import io.listguard.protocol.Grants;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.NodeSettings;
-import io.listguard.server.rpc.Rights;
 import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,6 +33,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListTokens.class,
+      TokenCommand.PrintKeyPair.class,
       TokenCommand.Revoke.class,
       TokenCommand.Initial.class
     })
@@ -39,6 +43,44 @@ final class TokenCommand {
   static String deriveToken(Path settingsFile, Principal principal) throws IOException {
     return new TokenSigner(Settings.load(settingsFile, NodeSettings.ALL).get(NodeSettings.SECRET))
         .createToken(principal);
+  }
+
+  private static String readKeyPair(ListGuardClient client, String id) throws IOException {
+    var request = AdminRequest.newBuilder().setListKeyPairs(true).build();
+    return client
+        .sendAdmin(request, ClientCommand.ADMIN_TIMEOUT)
+        .getKeyPairs()
+        .getKeyPairsList()
+        .stream()
+        .filter(pair -> pair.getPrincipal().getTokenId().equals(id))
+        .map(
+            pair ->
+                "export AWS_ACCESS_KEY_ID="
+                    + pair.getAccessKey()
+                    + "\nexport AWS_SECRET_ACCESS_KEY="
+                    + pair.getSecretKey())
+        .findFirst()
+        .orElseThrow(() -> new IOException("No valid token has the id '" + id + "'"));
+  }
+
+  /** An id is written to the audit log and to error messages. */
+  private static void checkTokenId(String id) {
+    checkArgument(
+        !id.contains(TokenSigner.PREFIX), "ID is a token; use the id that `token list` shows");
+  }
+
+  @Command(
+      name = "key-pair",
+      description = "Print a token's key pair for the gateway, as shell variables.")
+  static final class PrintKeyPair extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The id that `token list` shows.")
+    String id = "";
+
+    @Override
+    void run(ListGuardClient client, Output output) throws IOException {
+      checkTokenId(id);
+      output.printLine(readKeyPair(client, id));
+    }
   }
 
   @Command(
@@ -58,18 +100,40 @@ final class TokenCommand {
     @Option(
         names = "--admin",
         paramLabel = "PATH",
-        description = "Also allow import and fsck and, on /, the management of tokens and nodes.")
+        description =
+            "Also allow import, fsck and protect and, on /, the management of tokens and nodes.")
     List<String> adminPaths = new ArrayList<>();
+
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        description = "The token's lifetime, such as 12h (default: unlimited).")
+    @Nullable Duration lifetime;
+
+    @Option(
+        names = "--key-pair",
+        description = "Print the token's key pair for the gateway instead, as shell variables.")
+    boolean keyPair;
+
+    @Option(
+        names = "--gateway",
+        description = "For gateway.token: allow reading all key pairs and acting for their users.")
+    boolean gateway;
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {
       String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-      var principal = Principal.newBuilder().setTokenId(id).setName(name);
+      var principal = Principal.newBuilder().setTokenId(id).setName(name).setGateway(gateway);
+      if (lifetime != null) {
+        checkArgument(lifetime.toSeconds() > 0, "--expires-in must be at least 1s");
+        principal.setExpiryEpochSecond(Instant.now().plus(lifetime).getEpochSecond() + 1);
+      }
       addGrants(principal, Right.RIGHT_READ, readPaths);
       addGrants(principal, Right.RIGHT_WRITE, writePaths);
       addGrants(principal, Right.RIGHT_ADMIN, adminPaths);
       var request = AdminRequest.newBuilder().setCreateToken(principal).build();
-      output.printLine(client.sendAdmin(request, ADMIN_TIMEOUT).getToken());
+      String token = client.sendAdmin(request, ADMIN_TIMEOUT).getToken();
+      output.printLine(keyPair ? readKeyPair(client, id) : token);
     }
 
     private static void addGrants(Principal.Builder principal, Right right, List<String> paths) {
@@ -92,7 +156,7 @@ final class TokenCommand {
         output.printJson(tokens);
       } else {
         output.printTable(
-            List.of("Id", "Name", "Rights"),
+            List.of("Id", "Name", "Rights", "Expiry"),
             tokens.getActiveList().stream().map(ListTokens::describeToken).toList());
       }
     }
@@ -100,9 +164,15 @@ final class TokenCommand {
     private static List<String> describeToken(Principal token) {
       String rights =
           token.getGrantsList().stream()
-              .map(grant -> Rights.formatRight(grant.getRight()) + " " + grant.getPath())
+              .map(grant -> Grants.formatRight(grant.getRight()) + " " + grant.getPath())
               .collect(Collectors.joining(", "));
-      return List.of(token.getTokenId(), token.getName(), rights);
+      return List.of(
+          token.getTokenId(),
+          token.getName(),
+          rights + (token.getGateway() ? ", gateway" : ""),
+          token.getExpiryEpochSecond() == 0
+              ? "never"
+              : Instant.ofEpochSecond(token.getExpiryEpochSecond()).toString());
     }
   }
 
@@ -134,9 +204,7 @@ final class TokenCommand {
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {
-      // The id is written to the audit log.
-      checkArgument(
-          !id.contains(TokenSigner.PREFIX), "ID is a token; use the id that `token list` shows");
+      checkTokenId(id);
       client.sendAdmin(AdminRequest.newBuilder().setRevokeTokenId(id).build(), ADMIN_TIMEOUT);
     }
   }

@@ -62,6 +62,7 @@ class BackupIT {
       CompletableFuture<Void> load =
           Futures.repeatWhile(() -> runJob(client).thenApply(unused -> true));
       awaitCopy(client, 0);
+      runCommand(old, "protect", "/table");
       int earlierJobCount = finishedJobCount.get();
       String backup = runCommand(old, "backup", "bucket:").strip();
       assertThat(
@@ -88,6 +89,7 @@ class BackupIT {
         assertThat(runCommand(restored, "token", "list"))
             .contains("reader")
             .doesNotContain("gateway");
+        assertThat(runCommand(restored, "protect", "--list")).contains("/table");
         checkFiles(reader, earlierJobCount);
         runCommand(restored, "await-converged", "/");
         assertThat(runCommand(restored, "fsck", "/")).matches("Checked \\d+ entries.\n");

@@ -290,6 +290,23 @@ listguard ls /
   }
 
   @Test
+  void protectRefusesRemovalsUntilUnprotect() throws IOException {
+    readOutput("listguard mkdir -p /kept/table && listguard protect /kept/table");
+
+    assertFailure("listguard rm -r /kept", 1, "/kept/table is protected");
+    assertFailure("listguard unprotect /kept", 1, "not protected itself");
+    readOutput("listguard unprotect /kept/table && listguard rm -r /kept");
+  }
+
+  @Test
+  void tokenCreatePrintsAKeyPairForAShell() throws IOException {
+    assertThat(
+            readOutput(
+                "eval \"$(listguard token create user --read / --expires-in 1h --key-pair)\"; echo $AWS_ACCESS_KEY_ID"))
+        .startsWith("LGAK");
+  }
+
+  @Test
   void addsReplacesAndRemovesANode() throws IOException {
     String output =
         readOutput(

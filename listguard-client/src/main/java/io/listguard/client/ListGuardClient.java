@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.UnlistedDelete;
@@ -55,6 +56,24 @@ public final class ListGuardClient implements AutoCloseable {
     listings = new ListingClient(sender, listingCacheBytes);
     creator = new FileCreator(namespace, new UploadLeases(sender, namespace), store);
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
+  }
+
+  private ListGuardClient(ListGuardClient origin, Principal s3Client) {
+    sender = new RequestSender(origin.sender, s3Client);
+    store = origin.store;
+    partSize = origin.partSize;
+    namespace = new NamespaceClient(sender, origin.namespace);
+    listings = new ListingClient(sender, origin.listings);
+    creator = new FileCreator(namespace, origin.creator.leases(), store);
+    fileContext = origin.fileContext;
+  }
+
+  /**
+   * Returns a view for a gateway, whose calls are audited as those of {@code s3Client} and need its
+   * rights too. It shares this client's connections, caches and leases, so closing one closes both.
+   */
+  public ListGuardClient createViewFor(Principal s3Client) {
+    return new ListGuardClient(this, s3Client);
   }
 
   public static ClientBuilder builder() {
@@ -410,7 +429,9 @@ public final class ListGuardClient implements AutoCloseable {
 
   private <T> CompletableFuture<T> sendUnhedged(
       Request.Builder request, Duration timeout, Function<Response, T> getBody) {
-    var policy = RetryPolicy.forLongMutation(sender.getScheduler().nanoTime() + timeout.toNanos());
+    var policy =
+        RetryPolicy.forOperatorRequest(
+            sender.getScheduler().nanoTime() + timeout.toNanos(), request);
     return Calls.start(
         () -> sender.send(request, policy).thenApply(reply -> getBody.apply(reply.message())));
   }

@@ -46,12 +46,22 @@ final class NamespaceClient {
 
   private final RequestSender sender;
   private final Scheduler scheduler;
-  private final HandleCache handles = new HandleCache();
-  private final Map<NamespacePath, PendingCreation> pendingCreations = new ConcurrentHashMap<>();
+  private final HandleCache handles;
+  private final Map<NamespacePath, PendingCreation> pendingCreations;
 
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
     this.scheduler = sender.getScheduler();
+    handles = new HandleCache();
+    pendingCreations = new ConcurrentHashMap<>();
+  }
+
+  /** Shares the caches of {@code origin}. */
+  NamespaceClient(RequestSender sender, NamespaceClient origin) {
+    this.sender = sender;
+    scheduler = origin.scheduler;
+    handles = origin.handles;
+    pendingCreations = origin.pendingCreations;
   }
 
   CompletableFuture<Entry> lookup(NamespacePath path) {

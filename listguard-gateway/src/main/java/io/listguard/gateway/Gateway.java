@@ -1,5 +1,9 @@
 package io.listguard.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.ListGuardClient;
@@ -9,12 +13,15 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
-import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
+import io.listguard.protocol.wire.KeyPairList;
 import io.listguard.s3api.S3Server;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** A stateless process that serves the guarded namespace over the S3 protocol. */
@@ -33,26 +40,40 @@ public final class Gateway {
             .scheduler(scheduler)
             .store(store);
     settings.get(TlsSettings.CA_CERTIFICATE).ifPresent(builder::caCertificate);
+    ListGuardClient client = builder.build();
     var bucket =
         new GatewayBucket(
-            builder.build(),
+            client,
             new RetryingObjectStore(store, scheduler, Duration.ofSeconds(30)),
             scheduler,
             new BufferBudget(settings.get(GatewaySettings.BUFFER_LIMIT)),
             config.region(),
             settings.get(GatewaySettings.BUCKET_OWNER));
     HostAndPort address = settings.get(GatewaySettings.ADDRESS);
-    StoreCredentials keyPair = GatewaySettings.getClientCredentials(settings);
-    var account = new S3Server.Account(config.bucket(), keyPair.accessKey(), keyPair.secretKey());
+    HashFunction uploadIdHmac =
+        Hashing.hmacSha256(settings.get(GatewaySettings.TOKEN).getBytes(UTF_8));
+    var users =
+        new GatewayUsers(
+            GatewaySettings.getClientCredentials(settings),
+            new KeyPairCache(scheduler, () -> readKeyPairs(client)),
+            user -> new GatewayBucket(bucket, new UserAccess(user, uploadIdHmac)));
     var server =
         new S3Server(
             EventLoops.getShared(),
             address,
             TlsSettings.createServerContext(settings, address),
-            account,
-            bucket);
+            config.bucket(),
+            bucket::getTime,
+            users);
     LoggerFactory.getLogger(Gateway.class)
-        .info("Serving bucket {} on port {}", account, server.getPort());
+        .info("Serving bucket {} on port {}", config.bucket(), server.getPort());
     Thread.currentThread().join();
+  }
+
+  private static CompletableFuture<KeyPairList> readKeyPairs(ListGuardClient client) {
+    return client
+        .sendAdminAsync(
+            AdminRequest.newBuilder().setListKeyPairs(true).build(), ClientBuilder.DEFAULT_TIMEOUT)
+        .thenApply(AdminResponse::getKeyPairs);
   }
 }

@@ -19,6 +19,7 @@ import io.listguard.objectstore.UploadedPart;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Right;
 import io.listguard.s3api.BucketProperties;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Exception;
@@ -67,6 +68,7 @@ final class GatewayBucket implements S3Backend {
   private final BucketProperties properties;
   private final Scheduler scheduler;
   private final BufferBudget budget;
+  private final UserAccess access;
 
   GatewayBucket(
       ListGuardClient client,
@@ -82,6 +84,32 @@ final class GatewayBucket implements S3Backend {
             region, owner, /* hasSnapshotListings= */ true, /* hasLongKeys= */ true);
     this.scheduler = scheduler;
     this.budget = budget;
+    this.access = UserAccess.SHARED;
+  }
+
+  /** Creates the view of {@code origin} for one user. */
+  GatewayBucket(GatewayBucket origin, UserAccess access) {
+    this.access = access;
+    client = origin.client.createViewFor(access.user());
+    uploads = new StagedUploads(client, origin.uploads.store(), origin.scheduler);
+    properties = origin.properties;
+    scheduler = origin.scheduler;
+    budget = origin.budget;
+  }
+
+  private NamespacePath toWritablePath(String key) {
+    NamespacePath path = toPath(key);
+    access.checkRight(Right.RIGHT_WRITE, path);
+    return path;
+  }
+
+  /** Returns the backend's form of an upload that the user may continue. */
+  private MultipartUpload authorizeUpload(MultipartUpload upload) {
+    // No upload was created for any other key, so its id will be refused.
+    if (isPath(upload.key())) {
+      access.checkRight(Right.RIGHT_WRITE, toPath(upload.key()));
+    }
+    return access.verifyUpload(upload);
   }
 
   private static NamespacePath toPath(String key) {
@@ -127,6 +155,10 @@ final class GatewayBucket implements S3Backend {
     if (!isPath(key)) {
       throw missing.get();
     }
+    if (!key.endsWith("/")) {
+      // The index also allows the lookup of a file that is an ancestor of a granted path.
+      access.checkRight(Right.RIGHT_READ, toPath(key));
+    }
     CompletableFuture<ObjectReader> reader =
         key.endsWith("/")
             ? client
@@ -163,7 +195,7 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<ObjectWriter> openWriter(
       String key, ObjectMetadata metadata, WriteCondition condition) {
-    String path = toPath(key).toString();
+    String path = toWritablePath(key).toString();
     checkStorageClass(metadata);
     if (!key.endsWith("/")) {
       return CompletableFuture.completedFuture(
@@ -276,12 +308,14 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
-    toPath(key).checkCreatable();
+    toWritablePath(key).checkCreatable();
     checkStorageClass(metadata);
     if (key.endsWith("/")) {
       throw createContentError(key);
     }
-    return uploads.createUpload(key, MetadataEncoding.fromRequest(metadata));
+    return uploads
+        .createUpload(key, MetadataEncoding.fromRequest(metadata))
+        .thenApply(access::signUpload);
   }
 
   private static S3Exception createContentError(String key) {
@@ -292,7 +326,7 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<ObjectWriter> openPartWriter(MultipartUpload upload, int partNumber) {
-    UploadId id = UploadId.parse(upload);
+    UploadId id = UploadId.parse(authorizeUpload(upload));
     return CompletableFuture.completedFuture(
         new BufferedWriter(budget, content -> uploads.uploadPart(id, partNumber, content)));
   }
@@ -300,7 +334,7 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<String> completeUpload(
       MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition) {
-    return uploads.completeUpload(upload, parts, condition, OptionalLong.empty());
+    return uploads.completeUpload(authorizeUpload(upload), parts, condition, OptionalLong.empty());
   }
 
   @Override
@@ -309,12 +343,13 @@ final class GatewayBucket implements S3Backend {
       List<UploadedPart> parts,
       WriteCondition condition,
       long expectedLength) {
-    return uploads.completeUpload(upload, parts, condition, OptionalLong.of(expectedLength));
+    return uploads.completeUpload(
+        authorizeUpload(upload), parts, condition, OptionalLong.of(expectedLength));
   }
 
   @Override
   public CompletableFuture<Void> abortUpload(MultipartUpload upload) {
-    return uploads.abortUpload(upload);
+    return uploads.abortUpload(authorizeUpload(upload));
   }
 
   @Override

@@ -53,12 +53,22 @@ record GatewayFixture(
   }
 
   private static S3Client connect(S3Config config, URI endpoint) {
+    return connect(config.accessKey(), config.secretKey(), endpoint);
+  }
+
+  S3Client connectToGateway(String accessKey, String secretKey) {
+    return connect(
+        accessKey,
+        secretKey,
+        URI.create(cluster.getEnvironment().get("LISTGUARD_GATEWAY_ENDPOINT")));
+  }
+
+  private static S3Client connect(String accessKey, String secretKey, URI endpoint) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.US_EAST_1)
         .credentialsProvider(
-            StaticCredentialsProvider.create(
-                AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
         .build();
   }
 

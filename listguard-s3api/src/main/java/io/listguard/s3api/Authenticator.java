@@ -1,5 +1,7 @@
 package io.listguard.s3api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.listguard.common.LastResultCache;
@@ -11,31 +13,35 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Verifies a request's Signature Version 4, and its expiry, when the request's head arrives. */
 final class Authenticator {
   private static final Duration MAX_SKEW = Duration.ofMinutes(15);
   private static final Duration MAX_EXPIRY = Duration.ofDays(7);
+  private static final int SCOPE_COMPONENT_COUNT = 4;
   private static final Splitter.MapSplitter FIELD_SPLITTER =
       Splitter.on(',').trimResults().withKeyValueSeparator('=');
 
   /** A verified signature, from which the signatures of the body's chunks are chained. */
   record Seed(SignatureV4 signer, String time, String scope, String signature) {}
 
-  private final String accessKey;
-  private final SignatureV4 signer;
+  /** A verified request, and the bucket as its signer sees it. */
+  record Authentication(Seed seed, S3Backend backend) {}
+
+  private final S3Users users;
   private final LastResultCache<String, Instant> headerTimes =
       new LastResultCache<>(Authenticator::parseTime);
   private final LastResultCache<String, Instant> queryTimes =
       new LastResultCache<>(Authenticator::parseTime);
 
-  Authenticator(String accessKey, String secretKey) {
-    this.accessKey = accessKey;
-    this.signer = new SignatureV4(secretKey);
+  Authenticator(S3Users users) {
+    this.users = users;
   }
 
-  Seed authenticate(RequestHead request, Instant now) {
+  CompletableFuture<Authentication> authenticate(
+      RequestHead request, String clientAddress, Instant now) {
     String authorization = request.headers().get("authorization", "");
     boolean presigned = request.getParameter("X-Amz-Algorithm").equals(SignatureV4.ALGORITHM);
     if (!presigned && !authorization.startsWith(SignatureV4.ALGORITHM + " ")) {
@@ -50,11 +56,42 @@ final class Authenticator {
     Function<String, String> field =
         name ->
             presigned ? request.getParameter("X-Amz-" + name) : headerFields.getOrDefault(name, "");
-    if (!field.apply("Credential").startsWith(accessKey + "/")) {
-      throw new S3Exception(
-          S3Exception.Code.INVALID_ACCESS_KEY_ID, "The access key id does not exist");
+    String credential = field.apply("Credential");
+    int separatorIndex = findScopeSeparator(credential);
+    String scope = credential.substring(separatorIndex + 1);
+    return users
+        .findUser(credential.substring(0, separatorIndex), clientAddress)
+        .thenApply(
+            found -> {
+              S3Users.User user =
+                  found.orElseThrow(
+                      () ->
+                          new S3Exception(
+                              S3Exception.Code.INVALID_ACCESS_KEY_ID,
+                              "The access key id does not exist"));
+              return new Authentication(
+                  verifySignature(request, presigned, field, user.signer(), scope, now),
+                  user.backend());
+            });
+  }
+
+  /** An access key id may contain slashes too. */
+  private static int findScopeSeparator(String credential) {
+    int index = credential.length();
+    for (int i = 0; i < SCOPE_COMPONENT_COUNT; i++) {
+      index = credential.lastIndexOf('/', index - 1);
     }
-    String scope = field.apply("Credential").substring(accessKey.length() + 1);
+    checkArgument(index >= 0, "The credential must be ACCESS_KEY/DATE/REGION/s3/aws4_request");
+    return index;
+  }
+
+  private Seed verifySignature(
+      RequestHead request,
+      boolean presigned,
+      Function<String, String> field,
+      SignatureV4 signer,
+      String scope,
+      Instant now) {
     String time = presigned ? field.apply("Date") : request.headers().get("x-amz-date", "");
     var parameters = new TreeMap<>(request.parameters());
     parameters.remove("X-Amz-Signature");

@@ -2,6 +2,7 @@ package io.listguard.s3api;
 
 import io.listguard.common.Futures;
 import io.listguard.common.LastResultCache;
+import io.listguard.protocol.rpc.EventLoops;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,6 +26,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Deque;
@@ -43,7 +45,8 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
           second -> DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
 
   private final Channel channel;
-  private final S3Backend backend;
+  private final String clientAddress;
+  private final InstantSource clock;
   private final Authenticator authenticator;
   private final String bucket;
   private final Deque<HttpObject> inbound = new ArrayDeque<>();
@@ -53,9 +56,10 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean busy;
 
-  S3Connection(Channel channel, S3Backend backend, Authenticator authenticator, String bucket) {
+  S3Connection(Channel channel, InstantSource clock, Authenticator authenticator, String bucket) {
     this.channel = channel;
-    this.backend = backend;
+    this.clientAddress = EventLoops.getRemoteHost(channel);
+    this.clock = clock;
     this.authenticator = authenticator;
     this.bucket = bucket;
   }
@@ -90,28 +94,33 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     keepAlive = HttpUtil.isKeepAlive(request);
     headRequest = request.method().equals(HttpMethod.HEAD);
     rejection = null;
-    try {
-      RequestHead head = RequestHead.parse(request);
-      Authenticator.Seed seed = authenticator.authenticate(head, backend.getTime());
-      head.copyParametersToHeaders();
-      if (!head.bucket().equals(bucket)
-          && !(head.encodedPath().equals("/") && head.method().equals("GET"))) {
-        throw new S3Exception(
-            S3Exception.Code.NO_SUCH_BUCKET,
-            "This endpoint serves only the bucket " + bucket + ", in path style");
-      }
-      exchange = new Exchange(backend, bucket, head, seed);
-      if (HttpUtil.is100ContinueExpected(request)) {
-        channel.writeAndFlush(
-            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-      }
-    } catch (RuntimeException e) {
-      if (HttpUtil.is100ContinueExpected(request)) {
-        closeWithError(e);
-      } else {
-        reject(e);
-      }
-    }
+    boolean continueExpected = HttpUtil.is100ContinueExpected(request);
+    await(
+        Futures.call(() -> openExchange(RequestHead.parse(request))),
+        opened -> {
+          exchange = opened;
+          if (continueExpected) {
+            channel.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+          }
+        },
+        continueExpected ? this::closeWithError : this::reject);
+  }
+
+  private CompletableFuture<Exchange> openExchange(RequestHead head) {
+    return authenticator
+        .authenticate(head, clientAddress, clock.instant())
+        .thenApply(
+            authentication -> {
+              head.copyParametersToHeaders();
+              if (!head.bucket().equals(bucket)
+                  && !(head.encodedPath().equals("/") && head.method().equals("GET"))) {
+                throw new S3Exception(
+                    S3Exception.Code.NO_SUCH_BUCKET,
+                    "This endpoint serves only the bucket " + bucket + ", in path style");
+              }
+              return new Exchange(authentication.backend(), bucket, head, authentication.seed());
+            });
   }
 
   /**
@@ -195,7 +204,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private void sendResponse(S3Response response) {
     response
         .headers
-        .set("date", DATES.get(backend.getTime().getEpochSecond()))
+        .set("date", DATES.get(clock.instant().getEpochSecond()))
         .set("content-length", response.range.length());
     var head =
         new DefaultHttpResponse(

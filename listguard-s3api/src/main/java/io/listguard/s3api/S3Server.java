@@ -10,9 +10,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one bucket over the S3 protocol, in path style, to the holders of one key pair. */
+/** Serves one bucket over the S3 protocol, in path style, to the holders of key pairs. */
 public final class S3Server implements AutoCloseable {
   private static final int IDLE_BODY_TIMEOUT_SECONDS = 20;
 
@@ -25,24 +26,18 @@ public final class S3Server implements AutoCloseable {
           .setMaxHeaderSize(MAX_TARGET_BYTES)
           .setMaxChunkSize(256 << 10);
 
-  /** The bucket's name and its key pair. */
-  public record Account(String bucket, String accessKey, String secretKey) {
-    @Override
-    public String toString() {
-      return bucket;
-    }
-  }
-
   private final Channel listener;
 
+  /** Signatures expire against {@code clock}. */
   public S3Server(
       EventLoops eventLoops,
       HostAndPort address,
       @Nullable SslContext tls,
-      Account account,
-      S3Backend backend)
+      String bucket,
+      InstantSource clock,
+      S3Users users)
       throws IOException {
-    var authenticator = new Authenticator(account.accessKey(), account.secretKey());
+    var authenticator = new Authenticator(users);
     listener =
         eventLoops.openListener(
             address,
@@ -54,7 +49,7 @@ public final class S3Server implements AutoCloseable {
                         new IdleStateHandler(IDLE_BODY_TIMEOUT_SECONDS, 0, 0),
                         new HttpRequestDecoder(LIMITS),
                         new HttpResponseEncoder(),
-                        new S3Connection(socket, backend, authenticator, account.bucket())));
+                        new S3Connection(socket, clock, authenticator, bucket)));
   }
 
   public int getPort() {

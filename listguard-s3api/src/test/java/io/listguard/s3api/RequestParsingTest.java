@@ -111,6 +111,7 @@ class RequestParsingTest {
                     "=",
                     "?X-Amz-Algorithm=AWS4-HMAC-SHA256",
                     "&X-Amz-Credential=key/",
+                    "&X-Amz-Credential=key////",
                     "&X-Amz-Date=1"));
     request
         .headers()
@@ -118,12 +119,21 @@ class RequestParsingTest {
             "authorization",
             "AWS4-HMAC-SHA256 "
                 + joinRandomly(
-                    random, "Credential=key/", "Signature=", "SignedHeaders=", ";", ",", "=", "a"));
+                    random,
+                    "Credential=key/",
+                    "Credential=key////",
+                    "Signature=",
+                    "SignedHeaders=",
+                    ";",
+                    ",",
+                    "=",
+                    "a"));
 
     assertThatThrownBy(
             () ->
-                new Authenticator("key", "secret")
-                    .authenticate(RequestHead.parse(request), Instant.EPOCH))
+                new Authenticator(S3Users.ofKeyPair("key", "secret", null))
+                    .authenticate(RequestHead.parse(request), "", Instant.EPOCH)
+                    .join())
         .satisfies(
             failure ->
                 assertThat(S3Errors.convert(failure).getCode().getHttpStatus()).isIn(400, 403));

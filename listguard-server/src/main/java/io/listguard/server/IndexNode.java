@@ -212,7 +212,8 @@ public final class IndexNode {
             monitor,
             new ResourceMeter(settings.get(NodeSettings.DATA_DIRECTORY)),
             status,
-            tokens);
+            tokens,
+            services.getProtectedPaths());
 
     startPeerServer(services.createHandler(admin::createHandler));
     resources.register(auditLog::close);
@@ -228,7 +229,8 @@ public final class IndexNode {
             index,
             settings.get(NodeSettings.INCARNATION),
             services.getReconciler().getBackupSupport(),
-            tokens);
+            tokens,
+            services.getProtectedPaths());
     RequestHandler handler =
         services.createHandler(
             next ->

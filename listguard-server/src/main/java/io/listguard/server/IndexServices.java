@@ -19,6 +19,7 @@ import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.EnvelopeHandler;
@@ -111,6 +112,10 @@ public final class IndexServices implements AutoCloseable {
     reconciler.start();
   }
 
+  public ProtectedPaths getProtectedPaths() {
+    return namespace.getProtectedPaths();
+  }
+
   public Reconciler getReconciler() {
     return reconciler;
   }
@@ -152,7 +157,11 @@ public final class IndexServices implements AutoCloseable {
               reconciler
                   .checkStoreClock()
                   .thenCompose(
-                      unused -> namespace.mutate(request.getMutation(), principal.getTokenId())),
+                      unused ->
+                          namespace.mutate(
+                              request.getMutation(),
+                              principal.getTokenId(),
+                              request.hasS3Client())),
               Response.Builder::setMutation);
       case LIST ->
           listings

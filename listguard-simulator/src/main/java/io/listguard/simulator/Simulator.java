@@ -12,6 +12,7 @@ import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.s3api.S3Server;
+import io.listguard.s3api.S3Users;
 import io.listguard.simulator.proto.ShardRequest;
 import io.listguard.simulator.proto.ShardResponse;
 import io.netty.util.ResourceLeakDetector;
@@ -80,16 +81,23 @@ public final class Simulator {
             ShardRequest.parser(),
             (principal, request) -> route(shardIndex, request.message()).thenApply(RpcMessage::of))
         .start(settings.get(SimulatorSettings.PEERS).get(shardIndex));
-    var account =
-        new S3Server.Account(
-            settings.get(S3Config.BUCKET),
-            S3Config.readCredentials(settings).accessKey(),
-            settings.get(S3Config.SECRET_KEY));
+    String bucketName = settings.get(S3Config.BUCKET);
     var bucket = new SimulatedBucket(router, scheduler, faults, openRequestLog());
+    S3Users users =
+        S3Users.ofKeyPair(
+            S3Config.readCredentials(settings).accessKey(),
+            settings.get(S3Config.SECRET_KEY),
+            bucket);
     var server =
-        new S3Server(eventLoops, settings.get(SimulatorSettings.ADDRESS), null, account, bucket);
+        new S3Server(
+            eventLoops,
+            settings.get(SimulatorSettings.ADDRESS),
+            null,
+            bucketName,
+            bucket::getTime,
+            users);
     LoggerFactory.getLogger(Simulator.class)
-        .info("Serving bucket {} on port {}", account, server.getPort());
+        .info("Serving bucket {} on port {}", bucketName, server.getPort());
   }
 
   private CompletableFuture<ShardResponse> route(int target, ShardRequest request) {

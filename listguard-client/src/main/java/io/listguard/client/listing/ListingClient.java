@@ -68,6 +68,14 @@ public final class ListingClient {
                 .build();
   }
 
+  /** Shares the cache of {@code origin}. */
+  public ListingClient(RequestSender sender, ListingClient origin) {
+    this.sender = sender;
+    cache = origin.cache;
+    hasOtherKeys = true;
+    origin.hasOtherKeys = true;
+  }
+
   /** Reads every page. */
   public CompletableFuture<Listing> list(NamespacePath path, ListOptions options) {
     return restartIfExpired(options, () -> readAllPages(path, options), sender.createDeadline(), 0);

@@ -5,6 +5,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
@@ -35,8 +36,12 @@ public final class RequestSender implements AutoCloseable {
   private final Duration timeout;
   private final NodeChannels nodes;
   private final boolean discoversNodes;
-  private final AtomicReference<ClusterTime> clusterTime =
-      new AtomicReference<>(new ClusterTime(0, 0, 0));
+  private final AtomicReference<ClusterTime> clusterTime;
+  private final @Nullable Principal s3Client;
+
+  /** Has the failover and latency state. It is this sender, unless this is a view of it. */
+  private final RequestSender origin;
+
   private volatile @Nullable Failover failover;
   private volatile long lastLatencyNanos;
 
@@ -53,6 +58,20 @@ public final class RequestSender implements AutoCloseable {
     this.timeout = timeout;
     this.discoversNodes = discoversNodes;
     nodes = new NodeChannels(scheduler, transport, endpoints, timeout);
+    clusterTime = new AtomicReference<>(new ClusterTime(0, 0, 0));
+    s3Client = null;
+    origin = this;
+  }
+
+  /** Creates a view of {@code origin} that names {@code s3Client} in each request. */
+  public RequestSender(RequestSender origin, Principal s3Client) {
+    this.origin = origin;
+    this.s3Client = s3Client;
+    scheduler = origin.scheduler;
+    timeout = origin.timeout;
+    discoversNodes = origin.discoversNodes;
+    nodes = origin.nodes;
+    clusterTime = origin.clusterTime;
   }
 
   /**
@@ -67,7 +86,10 @@ public final class RequestSender implements AutoCloseable {
     if (discoversNodes) {
       request.setEndpointsVersion(nodes.getVersion());
     }
-    return new RetriedCall(this, RpcMessage.of(request.build()), policy).start();
+    if (s3Client != null) {
+      request.setS3Client(s3Client);
+    }
+    return new RetriedCall(origin, RpcMessage.of(request.build()), policy).start();
   }
 
   /** Returns the {@link Scheduler#nanoTime} at which an operation that starts now times out. */

@@ -1,5 +1,7 @@
 package io.listguard.client.transport;
 
+import io.listguard.protocol.wire.RequestOrBuilder;
+
 /**
  * How a request is retried.
  *
@@ -20,5 +22,34 @@ public record RetryPolicy(long deadlineNanos, boolean hedged, boolean hasEffect)
   /** For a long request, whose concurrent copies would abort each other on their locks. */
   public static RetryPolicy forLongMutation(long deadlineNanos) {
     return new RetryPolicy(deadlineNanos, false, true);
+  }
+
+  /** For an admin, overlay or backup request. One that only reads has no unknown outcome. */
+  public static RetryPolicy forOperatorRequest(long deadlineNanos, RequestOrBuilder request) {
+    return new RetryPolicy(deadlineNanos, false, !isReadOnly(request));
+  }
+
+  private static boolean isReadOnly(RequestOrBuilder request) {
+    return switch (request.getBodyCase()) {
+      case ADMIN ->
+          switch (request.getAdmin().getOperationCase()) {
+            case GET_CLUSTER_STATUS,
+                GET_NODE_STATUS,
+                LIST_TOKENS,
+                LIST_KEY_PAIRS,
+                LIST_PROTECTED_PATH,
+                COMPARE_REPLICAS_GROUP_ID ->
+                true;
+            default -> false;
+          };
+      case OVERLAY ->
+          switch (request.getOverlay().getBodyCase()) {
+            case GET_BACKLOG, EXPLAIN, GET_HIDDEN_OBJECTS, GET_STORE_TIME -> true;
+            case CHECK -> request.getOverlay().getCheck().getFindingsToRepairCount() == 0;
+            default -> false;
+          };
+      case BACKUP -> request.getBackup().hasBeginBackup() || request.getBackup().hasReadPage();
+      default -> false;
+    };
   }
 }

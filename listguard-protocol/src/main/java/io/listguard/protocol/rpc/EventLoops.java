@@ -25,6 +25,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,11 @@ public final class EventLoops implements AutoCloseable {
   }
 
   /** Closes every connection and waits for the threads to end. */
+  /** Returns the IP address at the other end of an accepted {@code socket}. */
+  public static String getRemoteHost(Channel socket) {
+    return ((InetSocketAddress) socket.remoteAddress()).getHostString();
+  }
+
   @Override
   public void close() {
     for (EventLoopGroup threads : List.of(acceptor, group)) {

@@ -143,7 +143,10 @@ final class ServerConnection extends FrameReader {
             ErrorCode.OVERLOADED,
             "The node is at its limit of " + server.limits().maxConnections() + " connections");
       }
-      principal = server.authenticator().authenticate(handshake.getToken());
+      principal =
+          server.authenticator().authenticate(handshake.getToken()).toBuilder()
+              .setClientAddress(EventLoops.getRemoteHost(socket))
+              .build();
       limited = !principal.getIndexNode();
       handshakeTimeout.cancel(false);
       var reply = RpcMessage.of(HandshakeReply.newBuilder().setWireVersion(wireVersion).build());

@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Checks each request against the caller's grants and the revoked tokens, so that a revocation also
- * reaches open connections.
+ * reaches open connections. A gateway's request for the user of a key pair must pass for both
+ * tokens.
  *
  * <p>Invariant: a node that has not read the revocations since it started answers nothing but
  * status requests, which an operator needs precisely when the index cannot be read, and callers
@@ -33,8 +34,17 @@ public record AccessControl(TokenRegistry tokens, RequestHandler next) implement
       }
       return tokens.readTokens().thenCompose(unused -> handle(principal, request));
     }
-    tokens.checkNotRevoked(principal);
-    Rights.checkRequest(principal, request.message());
+    checkAccess(principal, request.message());
+    Principal s3Client = request.message().getS3Client();
+    if (!s3Client.getTokenId().isEmpty()) {
+      Rights.checkGateway(principal);
+      checkAccess(s3Client, request.message());
+    }
     return next.handle(principal, request);
+  }
+
+  private void checkAccess(Principal principal, Request request) {
+    tokens.checkValid(principal);
+    Rights.checkRequest(principal, request);
   }
 }

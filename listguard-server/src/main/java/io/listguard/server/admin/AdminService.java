@@ -1,5 +1,6 @@
 package io.listguard.server.admin;
 
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.AdminRequest;
@@ -7,6 +8,7 @@ import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.GroupChecksums;
 import io.listguard.protocol.wire.Response;
+import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
@@ -20,7 +22,8 @@ public record AdminService(
     NodeMonitor monitor,
     ResourceMeter resources,
     StatusCollector status,
-    TokenRegistry tokens) {
+    TokenRegistry tokens,
+    ProtectedPaths protectedPaths) {
 
   /** Returns a handler that passes all other requests to {@code next}. */
   public RequestHandler createHandler(RequestHandler next) {
@@ -45,6 +48,16 @@ public record AdminService(
       case REVOKE_TOKEN_ID ->
           tokens.revokeToken(request.getRevokeTokenId()).thenApply(response::setTokens);
       case LIST_TOKENS -> tokens.readTokens().thenApply(response::setTokens);
+      case LIST_KEY_PAIRS -> tokens.listKeyPairs().thenApply(response::setKeyPairs);
+      case PROTECT -> protectedPaths.protect(request.getProtect()).thenApply(unused -> response);
+      case UNPROTECT_PATH ->
+          protectedPaths
+              .unprotect(NamespacePath.parse(request.getUnprotectPath()))
+              .thenApply(unused -> response);
+      case LIST_PROTECTED_PATH ->
+          protectedPaths
+              .listPaths(NamespacePath.parse(request.getListProtectedPath()))
+              .thenApply(response::setProtectedPaths);
       case CONFIRM_DISK_NODE_ID ->
           request.getConfirmDiskNodeId() == nodeId
               ? CompletableFuture.supplyAsync(replicas::confirmDisk)

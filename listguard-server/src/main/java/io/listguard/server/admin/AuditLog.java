@@ -5,11 +5,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
+import io.listguard.server.rpc.Rights;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +29,9 @@ import java.util.logging.Level;
 import java.util.logging.LogRecord;
 
 /**
- * Appends one JSON line for each rename, delete and token change that this node answers. If the
- * writer thread falls behind, callers write their own lines, so none is dropped.
+ * Appends one JSON line for each rename, delete, overwrite, and change of a token or protection
+ * that this node answers. If the writer thread falls behind, callers write their own lines, so none
+ * is dropped.
  */
 public final class AuditLog implements AutoCloseable {
   private static final int FILE_COUNT = 10;
@@ -58,43 +63,88 @@ public final class AuditLog implements AutoCloseable {
         });
   }
 
-  void recordRequest(Principal principal, Request request, String result) {
+  void recordRequest(Principal principal, Request request, Response response) {
     MutationRequest mutation = request.getMutation();
     AdminRequest admin = request.getAdmin();
     if (mutation.hasRename()
         || mutation.hasDelete()
         || mutation.hasBatch()
+        || mayHaveOverwritten(mutation.getCreateFile(), response)
         || admin.hasCreateToken()
-        || admin.hasRevokeTokenId()) {
+        || admin.hasRevokeTokenId()
+        || admin.hasProtect()
+        || admin.hasUnprotectPath()) {
       Instant time = Instant.now();
+      String result = response.hasFailure() ? response.getFailure().getCode().name() : "OK";
       writer.execute(() -> writeEvents(time, principal, request, result));
     }
   }
 
+  private static boolean mayHaveOverwritten(CreateFile create, Response response) {
+    return response.getMutation().getOverwritten()
+        || (response.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN
+            && (create.getOverwrite() || create.hasExpectedEtag()));
+  }
+
   private void writeEvents(Instant time, Principal principal, Request request, String result) {
-    ObjectNode event =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("time", time.toString())
-            .put("token_id", principal.getTokenId())
-            .put("token_name", principal.getName())
-            .put("result", result);
-    AdminRequest admin = request.getAdmin();
+    ObjectNode event = JsonNodeFactory.instance.objectNode().put("time", time.toString());
+    describeCaller(event, principal, request);
+    event.put("result", result);
     if (request.hasMutation()) {
       writeMutation(event, request.getMutation());
-    } else if (admin.hasCreateToken()) {
-      String id = admin.getCreateToken().getTokenId();
-      writeLine(event.put("operation", "create-token").put("target_token_id", id));
     } else {
-      String id = admin.getRevokeTokenId();
-      writeLine(event.put("operation", "revoke-token").put("target_token_id", id));
+      writeAdminOperation(event, request.getAdmin());
     }
+  }
+
+  /** Any token can send {@code s3_client}, so it counts only if a gateway's token did. */
+  private static void describeCaller(ObjectNode event, Principal sender, Request request) {
+    boolean forwarded = request.hasS3Client() && Rights.isGateway(sender);
+    Principal client = forwarded ? request.getS3Client() : sender;
+    Principal token = client.getTokenId().isEmpty() ? sender : client;
+    event
+        .put("token_id", token.getTokenId())
+        .put("token_name", token.getName())
+        .put("client_address", client.getClientAddress());
+    if (forwarded) {
+      event
+          .put("gateway_token_id", sender.getTokenId())
+          .put("gateway_address", sender.getClientAddress());
+    }
+  }
+
+  private void writeAdminOperation(ObjectNode event, AdminRequest admin) {
+    writeLine(
+        switch (admin.getOperationCase()) {
+          case CREATE_TOKEN ->
+              event
+                  .put("operation", "create-token")
+                  .put("target_token_id", admin.getCreateToken().getTokenId());
+          case REVOKE_TOKEN_ID ->
+              event
+                  .put("operation", "revoke-token")
+                  .put("target_token_id", admin.getRevokeTokenId());
+          case PROTECT ->
+              event
+                  .put("operation", "protect")
+                  .put("path", admin.getProtect().getPath())
+                  .put("allow_s3_deletes", admin.getProtect().getAllowS3Deletes());
+          case UNPROTECT_PATH ->
+              event.put("operation", "unprotect").put("path", admin.getUnprotectPath());
+          default ->
+              throw new IllegalArgumentException(admin.getOperationCase() + " is not audited");
+        });
   }
 
   private void writeMutation(ObjectNode event, MutationRequest mutation) {
     event.put("request_id", Long.toHexString(mutation.getRequestId().getRandomLow()));
     if (mutation.hasRename()) {
       writeRename(event, mutation.getRename());
+    } else if (mutation.hasCreateFile()) {
+      writeLine(
+          event
+              .put("operation", "overwrite")
+              .put("path", mutation.getCreateFile().getTarget().getPath()));
     } else if (mutation.hasDelete()) {
       writeDelete(event, mutation.getDelete());
     } else {

@@ -104,7 +104,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   private void authorizeRequest(HttpRequest request) {
     Principal principal =
         signer.verifyToken(extractToken(request.headers().get(HttpHeaderNames.AUTHORIZATION, "")));
-    tokens.checkNotRevoked(principal);
+    tokens.checkValid(principal);
     Rights.checkRequest(principal, StatusCollector.NODE_STATUS_REQUEST);
   }
 

@@ -70,10 +70,10 @@ public final class RequestRecorder implements RequestHandler {
     if (response.hasFailure()) {
       ErrorCode code = response.getFailure().getCode();
       Objects.requireNonNull(failureCounters.get(code)).increment();
-      auditLog.recordRequest(principal, request, code.name());
+
     } else {
       hotDirectories.recordRequest(request);
-      auditLog.recordRequest(principal, request, "OK");
     }
+    auditLog.recordRequest(principal, request, response);
   }
 }

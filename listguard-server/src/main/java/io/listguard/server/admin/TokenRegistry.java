@@ -7,6 +7,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupTokens;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.KeyPairList;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.TokenList;
@@ -14,7 +15,10 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.rpc.Rights;
 import io.listguard.server.rpc.TokenSigner;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +35,10 @@ public final class TokenRegistry {
   private static final ByteString KEY = Table.TOKENS.newKey().build();
   private static final int MAX_PRINCIPAL_BYTES = 4096;
   private static final int MAX_ROW_BYTES = 1 << 20;
+
+  /** An expired token stays listed this long, so that an operator can identify it. */
+  private static final Duration EXPIRED_TOKEN_RETENTION = Duration.ofDays(7);
+
   private static final TokenList INITIAL_TOKENS =
       TokenList.newBuilder()
           .addActive(TokenSigner.INITIAL_ADMIN)
@@ -50,13 +58,39 @@ public final class TokenRegistry {
     return revokedIds != null;
   }
 
-  /** Throws {@code UNAUTHENTICATED} if this node knows that the token is revoked. */
-  void checkNotRevoked(Principal principal) {
+  /** Throws {@code UNAUTHENTICATED} if the token has expired or is known to be revoked. */
+  void checkValid(Principal principal) {
+    if (hasExpired(principal, Duration.ZERO)) {
+      throw new RequestException(
+          ErrorCode.UNAUTHENTICATED,
+          "Token '%s' expired at %s"
+              .formatted(
+                  principal.getName(), Instant.ofEpochSecond(principal.getExpiryEpochSecond())));
+    }
     ImmutableSet<String> known = revokedIds;
     if (known != null && known.contains(principal.getTokenId())) {
       throw new RequestException(
           ErrorCode.UNAUTHENTICATED, "Token '" + principal.getName() + "' is revoked");
     }
+  }
+
+  private static boolean hasExpired(Principal principal, Duration minAge) {
+    return principal.getExpiryEpochSecond() != 0
+        && principal.getExpiryEpochSecond() <= Instant.now().minus(minAge).getEpochSecond();
+  }
+
+  /** Returns the key pairs of the valid tokens. */
+  CompletableFuture<KeyPairList> listKeyPairs() {
+    return readTokens()
+        .thenApply(
+            tokens ->
+                KeyPairList.newBuilder()
+                    .addAllKeyPairs(
+                        tokens.getActiveList().stream()
+                            .filter(token -> !hasExpired(token, Duration.ZERO))
+                            .map(signer::deriveKeyPair)
+                            .toList())
+                    .build());
   }
 
   /** Reads the current tokens, and updates this node's copy of the revocations. */
@@ -81,6 +115,11 @@ public final class TokenRegistry {
                 checkArgument(
                     findActive(tokens, id) < 0 && !tokens.getRevokedIdsList().contains(id),
                     "Token id " + id + " has already been used");
+                List<Principal> retained =
+                    tokens.getActiveList().stream()
+                        .filter(token -> !hasExpired(token, EXPIRED_TOKEN_RETENTION))
+                        .toList();
+                tokens.clearActive().addAllActive(retained);
                 if (tokens.addActive(principal).build().getSerializedSize() > MAX_ROW_BYTES) {
                   throw new RequestException(
                       ErrorCode.LIMIT_EXCEEDED,
@@ -102,11 +141,14 @@ public final class TokenRegistry {
             throw new RequestException(ErrorCode.NOT_FOUND, "No token has the id '" + id + "'");
           }
           tokens.removeActive(position).addRevokedIds(id);
-          List<Grant> adminGrants = TokenSigner.INITIAL_ADMIN.getGrantsList();
+
           checkArgument(
               tokens.getActiveList().stream()
-                  .anyMatch(other -> other.getGrantsList().containsAll(adminGrants)),
-              "Token " + id + " is the last one with the admin right on /; create another first");
+                  .anyMatch(
+                      other -> Rights.isRootAdmin(other) && other.getExpiryEpochSecond() == 0),
+              "Token "
+                  + id
+                  + " is the last one with the admin right on / and no expiry; create another first");
         });
   }
 
@@ -144,6 +186,10 @@ public final class TokenRegistry {
 
   private static void validatePrincipal(Principal principal) {
     checkArgument(!principal.getIndexNode(), "A token cannot identify an index node");
+    checkArgument(
+        !hasExpired(principal, Duration.ZERO)
+            && principal.getExpiryEpochSecond() <= Instant.MAX.getEpochSecond(),
+        "A token's expiry must be a time in the future");
     checkArgument(
         principal.getTokenId().matches("[0-9a-f]{16}"), "A token id must be 16 hexadecimal digits");
     checkArgument(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.BackupHeader;
@@ -19,6 +20,7 @@ import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupRows;
 import io.listguard.server.reconciler.BackupSupport;
@@ -43,15 +45,21 @@ public final class BackupService {
   private final BackupSupport reconciler;
   private final BackupRows rows;
   private final TokenRegistry tokens;
+  private final ProtectedPaths protectedPaths;
   private volatile Pin lastPin = new Pin(0, 0);
 
   public BackupService(
-      Index index, long incarnation, BackupSupport reconciler, TokenRegistry tokens) {
+      Index index,
+      long incarnation,
+      BackupSupport reconciler,
+      TokenRegistry tokens,
+      ProtectedPaths protectedPaths) {
     this.index = index;
     this.incarnation = incarnation;
     this.reconciler = reconciler;
     this.rows = reconciler.getRows();
     this.tokens = tokens;
+    this.protectedPaths = protectedPaths;
   }
 
   /** Returns a handler that passes all other requests to {@code next}. */
@@ -79,6 +87,10 @@ public final class BackupService {
           reconciler.beginRestore(request.getBeginRestore()).thenApply(response::setTakeover);
       case RESTORE_TOKENS ->
           tokens.importTokens(request.getRestoreTokens()).thenApply(unused -> response);
+      case RESTORE_PROTECTED_PATHS ->
+          protectedPaths
+              .restorePaths(request.getRestoreProtectedPaths())
+              .thenApply(unused -> response);
       case WRITE_PAGE ->
           reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);
       case RESTORE_ROWS ->
@@ -94,9 +106,12 @@ public final class BackupService {
         .thenApply(
             header ->
                 header.setFormatVersion(BackupReader.FORMAT_VERSION).setIncarnation(incarnation))
+        .thenCompose(header -> tokens.exportTokens().thenApply(header::setTokens))
         .thenCompose(
             header ->
-                tokens.exportTokens().thenApply(exported -> header.setTokens(exported).build()));
+                protectedPaths
+                    .listPaths(NamespacePath.ROOT)
+                    .thenApply(paths -> header.setProtectedPaths(paths).build()));
   }
 
   private CompletableFuture<BackupPage> readPage(BackupPageRequest request) {

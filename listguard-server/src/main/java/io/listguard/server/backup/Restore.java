@@ -220,6 +220,10 @@ public final class Restore {
     }
     tasks.awaitTasks();
     lostAndFound.flushSlots();
+    if (header.getProtectedPaths().getPathsCount() > 0) {
+      connection.sendRequest(
+          BackupRequest.newBuilder().setRestoreProtectedPaths(header.getProtectedPaths()));
+    }
     connection.sendRequest(BackupRequest.newBuilder().setFinishRestore(true));
   }
 

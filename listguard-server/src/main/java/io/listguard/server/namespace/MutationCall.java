@@ -65,7 +65,7 @@ final class MutationCall {
   private final NamespaceListener listener;
   private final Index index;
   private final RequestId requestId;
-  private final String principal;
+  private final MutationPlanner.Caller caller;
   private final List<MutationStep> steps;
   private final List<MutationInputs.Operand> operands = new ArrayList<>();
   private final SlotKey firstSlot;
@@ -83,13 +83,13 @@ final class MutationCall {
       NamespaceService namespace,
       NamespaceListener listener,
       MutationRequest request,
-      String principal) {
+      MutationPlanner.Caller caller) {
     this.scheduler = scheduler;
     this.namespace = namespace;
     this.listener = listener;
     this.index = namespace.getIndex();
     this.requestId = request.getRequestId();
-    this.principal = principal;
+    this.caller = caller;
     if (requestId.getTimestamp() <= 0) {
       throw new RequestException(ErrorCode.INVALID_ARGUMENT, "request_id has no timestamp");
     }
@@ -246,7 +246,7 @@ final class MutationCall {
     Transaction transaction = index.beginTransaction();
     CompletableFuture<Plan> plan =
         new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp)
-            .plan(operands, principal, optimistic)
+            .plan(operands, caller, optimistic)
             .thenApply(
                 response ->
                     new Plan(transaction, Response.newBuilder().setMutation(response).build()));

@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.CreateFile;
@@ -25,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The rules of the namespace: turns the steps of a mutation into writes, or refuses them. */
 final class MutationPlanner {
+  /** The sender of a mutation. {@code principal} is its token id. */
+  record Caller(String principal, boolean isGateway) {}
+
   private final Scheduler scheduler;
   private final NamespaceListener listener;
   private final Index index;
@@ -34,7 +38,9 @@ final class MutationPlanner {
   private final long timeMillis;
 
   private final List<MutationStep> steps;
+  private final ProtectedPaths protectedPaths;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
+  private final List<NamespacePath> removedDirectories = new ArrayList<>();
 
   MutationPlanner(
       Scheduler scheduler,
@@ -48,6 +54,7 @@ final class MutationPlanner {
     this.index = namespace.getIndex();
     this.transaction = transaction;
     this.steps = steps;
+    this.protectedPaths = namespace.getProtectedPaths();
     Removal.Kind emptyRemovalKind =
         steps.get(0) instanceof MutationStep.Deletion step
             ? getRemovalKind(step.request().getMarkerPolicy())
@@ -67,14 +74,15 @@ final class MutationPlanner {
 
   /** Fills the transaction and returns the response that holds if it commits. */
   CompletableFuture<MutationResponse> plan(
-      List<MutationInputs.Operand> operands, String principal, boolean optimistic) {
+      List<MutationInputs.Operand> operands, Caller caller, boolean optimistic) {
     CompletableFuture<Void> loaded = inputs.load(operands, optimistic);
     // A large batch must not be planned on the network thread that delivered its last read.
     return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
         .thenCompose(
             unused -> {
               CompletableFuture<MutationResponse> planned =
-                  Futures.call(() -> planSteps(principal));
+                  Futures.call(() -> planSteps(caller.principal()))
+                      .thenCompose(response -> checkProtection(caller, response));
               return Futures.recover(
                       planned,
                       RequestException.class,
@@ -82,6 +90,27 @@ final class MutationPlanner {
                   .thenCompose(
                       response -> inputs.adoptObservedFiles().thenApply(adopted -> response));
             });
+  }
+
+  /** Returns {@code response} unless the planned steps violate a protection. */
+  private CompletableFuture<MutationResponse> checkProtection(
+      Caller caller, MutationResponse response) {
+    CompletableFuture<MutationResponse> checked =
+        removedDirectories.isEmpty()
+            ? CompletableFuture.completedFuture(response)
+            : protectedPaths
+                .checkRemovals(transaction, removedDirectories, timestamp)
+                .thenApply(unused -> response);
+    if (caller.isGateway()
+        && steps.size() == 1
+        && steps.get(0) instanceof MutationStep.Deletion step
+        && step.request().getMarkerPolicy() != Delete.MarkerPolicy.NO_MARKER) {
+      return checked
+          .thenCompose(
+              unused -> protectedPaths.checkS3Delete(transaction, step.target().path(), timestamp))
+          .thenApply(unused -> response);
+    }
+    return checked;
   }
 
   private CompletableFuture<MutationResponse> planSteps(String principal) {
@@ -121,7 +150,10 @@ final class MutationPlanner {
         .thenApply(
             unused -> {
               add(position, Entry.newBuilder().setFile(request.getFile()));
-              return MutationResponse.newBuilder().setModificationTimeMillis(timeMillis).build();
+              return MutationResponse.newBuilder()
+                  .setModificationTimeMillis(timeMillis)
+                  .setOverwritten(existing != null)
+                  .build();
             });
   }
 
@@ -260,6 +292,7 @@ final class MutationPlanner {
             .toRemoval(entry.hasFile() ? Removal.Kind.FILE : Removal.Kind.SUBTREE);
     if (entry.hasDirectory()) {
       PathResolver.putLink(transaction, recordMove(entry), destination.toSlotKey());
+      removedDirectories.add(source.toPath());
     }
     Entry moved = markRenamed(source, entry, removal.getLatestEpochSecond());
     inputs.setTombstone(source, removal);
@@ -326,6 +359,7 @@ final class MutationPlanner {
     inputs.setTombstone(position, removal);
     if (entry.hasDirectory()) {
       PathResolver.deleteLink(transaction, recordMove(entry));
+      removedDirectories.add(position.toPath());
     }
     listener.recordChange(
         transaction, new NamespaceChange.Removed(position, entry, removal, replaced));

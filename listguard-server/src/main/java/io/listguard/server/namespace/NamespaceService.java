@@ -34,6 +34,7 @@ public final class NamespaceService {
   private final PathResolver paths;
   private final StoreView storeView;
   private final Overlay overlay;
+  private final ProtectedPaths protectedPaths;
   private final Map<BatchKey, CompletableFuture<MutationResponse>> runningBatches =
       new ConcurrentHashMap<>();
 
@@ -46,6 +47,7 @@ public final class NamespaceService {
     this.paths = new PathResolver(index);
     this.storeView = new StoreView(store, index, listener, StoreRecords.NO_CUTOFF);
     this.overlay = new Overlay(index, paths, storeView, listener);
+    this.protectedPaths = new ProtectedPaths(index, this);
   }
 
   public CompletableFuture<Entry> lookUp(NamespacePath path) {
@@ -142,8 +144,21 @@ public final class NamespaceService {
 
   /** Applies a mutation at most once. {@code principal} names the authenticated caller. */
   public CompletableFuture<MutationResponse> mutate(MutationRequest request, String principal) {
+    return mutate(request, principal, /* fromGateway= */ false);
+  }
+
+  /** With {@code fromGateway}, a delete is subject to {@link ProtectedPaths#checkS3Delete}. */
+  public CompletableFuture<MutationResponse> mutate(
+      MutationRequest request, String principal, boolean fromGateway) {
     Supplier<CompletableFuture<MutationResponse>> call =
-        () -> new MutationCall(scheduler, this, listener, request, principal).run();
+        () ->
+            new MutationCall(
+                    scheduler,
+                    this,
+                    listener,
+                    request,
+                    new MutationPlanner.Caller(principal, fromGateway))
+                .run();
     return request.hasBatch()
         ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
         : Futures.call(call);
@@ -164,6 +179,10 @@ public final class NamespaceService {
             .whenComplete((response, failure) -> runningBatches.remove(key, result)),
         result);
     return result.copy();
+  }
+
+  public ProtectedPaths getProtectedPaths() {
+    return protectedPaths;
   }
 
   public Index getIndex() {

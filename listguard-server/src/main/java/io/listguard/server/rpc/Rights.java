@@ -1,6 +1,6 @@
 package io.listguard.server.rpc;
 
-import com.google.common.base.Ascii;
+import io.listguard.protocol.Grants;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
@@ -20,9 +20,13 @@ public final class Rights {
 
   /** Throws {@code PERMISSION_DENIED} unless the grants cover every path of {@code request}. */
   public static void checkRequest(Principal principal, Request request) {
+    if (request.getAdmin().hasListKeyPairs()) {
+      checkGateway(principal);
+      return;
+    }
     Right required = getRequiredRight(request);
     for (Grant grant : principal.getGrantsList()) {
-      if (includesRight(grant, required)
+      if (Grants.includesRight(grant, required)
           && (grant.getPath().equals("/") || request.getOverlay().hasUploadLease())) {
         return;
       }
@@ -31,38 +35,39 @@ public final class Rights {
     boolean allowAncestors = request.hasLookup() || request.hasResolve();
     getPaths(request)
         .map(NamespacePath::parse)
-        .forEach(path -> checkPath(principal, required, path, allowAncestors));
+        .forEach(path -> Grants.checkPath(principal, required, path, allowAncestors));
   }
 
-  private static void checkPath(
-      Principal principal, Right required, NamespacePath path, boolean allowAncestors) {
-    for (Grant grant : principal.getGrantsList()) {
-      NamespacePath granted = NamespacePath.parse(grant.getPath());
-      if (includesRight(grant, required)
-          && (path.startsWith(granted) || (allowAncestors && granted.startsWith(path)))) {
-        return;
-      }
+  /**
+   * Throws {@code PERMISSION_DENIED} unless {@code principal} may act for the users of key pairs.
+   */
+  public static void checkGateway(Principal principal) {
+    if (!isGateway(principal)) {
+      throw new RequestException(
+          ErrorCode.PERMISSION_DENIED,
+          "Token '%s' may not use key pairs: it has no admin right on /, and was created without --gateway"
+              .formatted(principal.getName()));
     }
-    throw new RequestException(
-        ErrorCode.PERMISSION_DENIED,
-        "Token '%s' has no %s right on %s"
-            .formatted(principal.getName(), formatRight(required), path));
   }
 
-  /** Returns {@code read}, {@code write} or {@code admin}. */
-  public static String formatRight(Right right) {
-    return Ascii.toLowerCase(right.name().replace("RIGHT_", ""));
+  public static boolean isGateway(Principal principal) {
+    return principal.getGateway()
+        || principal.getTokenId().equals(TokenSigner.GATEWAY.getTokenId())
+        || isRootAdmin(principal);
   }
 
-  private static boolean includesRight(Grant grant, Right required) {
-    return grant.getRightValue() >= required.getNumber();
+  public static boolean isRootAdmin(Principal principal) {
+    return principal.getGrantsList().containsAll(TokenSigner.INITIAL_ADMIN.getGrantsList());
   }
 
   private static Right getRequiredRight(Request request) {
     return switch (request.getBodyCase()) {
       case LOOKUP, LIST -> Right.RIGHT_READ;
       case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
-      case ADMIN -> isStatusRequest(request) ? Right.RIGHT_READ : Right.RIGHT_ADMIN;
+      case ADMIN ->
+          isStatusRequest(request) || request.getAdmin().hasListProtectedPath()
+              ? Right.RIGHT_READ
+              : Right.RIGHT_ADMIN;
       case OVERLAY ->
           switch (request.getOverlay().getBodyCase()) {
             case GET_BACKLOG, EXPLAIN -> Right.RIGHT_READ;
@@ -96,7 +101,15 @@ public final class Rights {
                 case GET_STORE_TIME -> request.getOverlay().getGetStoreTime();
                 default -> "/";
               });
-      case ADMIN, BACKUP, BODY_NOT_SET -> Stream.of("/");
+      case ADMIN ->
+          Stream.of(
+              switch (request.getAdmin().getOperationCase()) {
+                case PROTECT -> request.getAdmin().getProtect().getPath();
+                case UNPROTECT_PATH -> request.getAdmin().getUnprotectPath();
+                case LIST_PROTECTED_PATH -> request.getAdmin().getListProtectedPath();
+                default -> "/";
+              });
+      case BACKUP, BODY_NOT_SET -> Stream.of("/");
     };
   }
 

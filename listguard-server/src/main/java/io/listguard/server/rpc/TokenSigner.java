@@ -8,8 +8,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.listguard.protocol.Grants;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.GatewayKeyPair;
 import io.listguard.protocol.wire.Grant;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
@@ -59,6 +61,17 @@ public final class TokenSigner {
   public String createToken(Principal principal) {
     byte[] payload = principal.toByteArray();
     return PREFIX + ENCODING.encode(Bytes.concat(hmac.hashBytes(payload).asBytes(), payload));
+  }
+
+  /** The secret key is a hash of a signature, so no token can be built from it. */
+  public GatewayKeyPair deriveKeyPair(Principal principal) {
+    byte[] secret =
+        Hashing.sha256().hashBytes(hmac.hashBytes(principal.toByteArray()).asBytes()).asBytes();
+    return GatewayKeyPair.newBuilder()
+        .setPrincipal(principal)
+        .setAccessKey(Grants.ACCESS_KEY_PREFIX + principal.getTokenId())
+        .setSecretKey(BaseEncoding.base32().omitPadding().encode(secret))
+        .build();
   }
 
   /** Returns the principal of {@code token}, revoked or not, or throws UNAUTHENTICATED. */

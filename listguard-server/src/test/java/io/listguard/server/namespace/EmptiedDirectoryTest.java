@@ -14,7 +14,6 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
-import io.listguard.server.testing.PassiveListener;
 import io.listguard.server.testing.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -25,18 +24,7 @@ import org.junit.jupiter.api.Test;
 class EmptiedDirectoryTest extends NamespaceFixture<Services> {
   private static final NamespacePath DIRECTORY = NamespacePath.parse("/a");
 
-  private final NamespaceListener listener = new PassiveListener() {};
-  private final SimulatedCluster<Services> cluster =
-      new SimulatedCluster<>(
-          world,
-          /* splitThreshold= */ 100,
-          (scheduler, transactions) ->
-              new Services(
-                  new NamespaceService(
-                      scheduler,
-                      transactions.getIndex(),
-                      LargeBatchTest.createEmptyStore(),
-                      listener)));
+  private final SimulatedCluster<Services> cluster = LargeBatchTest.createPassiveCluster(world);
   private final Index index = cluster.getNode(0).services().namespace().getIndex();
   private long directoryId;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.listguard.common.Scheduler;
+import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
@@ -366,5 +367,16 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services> implement
   @Override
   public void recordChange(Transaction transaction, NamespaceChange change) {
     plannedMoveCount += change instanceof NamespaceChange.Moved ? 1 : 0;
+  }
+
+  static SimulatedCluster<Services> createPassiveCluster(SimulatedScheduler world) {
+    NamespaceListener listener = new PassiveListener() {};
+    return new SimulatedCluster<>(
+        world,
+        /* splitThreshold= */ 100,
+        (scheduler, transactions) ->
+            new Services(
+                new NamespaceService(
+                    scheduler, transactions.getIndex(), createEmptyStore(), listener)));
   }
 }

@@ -47,7 +47,8 @@ final class FixtureBackupConnection implements BackupConnection {
                       index,
                       ReconcilerFixture.INCARNATION,
                       node.reconciler().getBackupSupport(),
-                      tokens)
+                      tokens,
+                      node.namespace().getProtectedPaths())
                   .handleRequest(request.build());
             });
   }

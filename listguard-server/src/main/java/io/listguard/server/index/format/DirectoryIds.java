@@ -13,6 +13,9 @@ public final class DirectoryIds {
 
   public static final long ROOT = BACKED_BIT;
 
+  /** No directory has this id. A move of it announces a change of the protected paths. */
+  public static final long PROTECTED_PATHS = 1;
+
   private DirectoryIds() {}
 
   /** Builds an id from a {@code number} that {@link Index#allocateNumbers} returned. */

@@ -37,6 +37,8 @@ public enum Table {
   PARENT_LINK(25),
   /** Partition 0: one TokenList. */
   TOKENS(26),
+  /** Partition 0: one ProtectedPathList. */
+  PROTECTED_PATHS(70),
   /** The sequence number up to which the partition's log has its deferred prepares. */
   LOGGED_SEQUENCE(30),
   /** Partition 0: exists from before the cluster writes its ownership object. */
