@@ -27,4 +27,4 @@ rule covers the case that the tail had been acknowledged.
 | the restriction on votes and campaigns | `replicaThatHasNotCaughtUpElectsNobodyEvenAfterAnotherCrash` | the overwritten value |
 | the term comparison in `confirm` | `deposedOrIsolatedLeaderNeitherConfirmsNorAppends` | a stale read |
 
-**Cost.** A clean stop deletes the mark. So a node that is restarted while another is down waits for that node or for an operator.
+**Cost.** A node that reboots while another is down waits for that node or for an operator. At first a clean stop deleted the mark too (301-rebuilding-failed-nodes.md).

@@ -262,10 +262,12 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
     readOutput("listguard mkdir /confirmed; " + AWAIT_RECOVERY);
     cluster.getProcess("index-2").kill();
     cluster.getProcess("index-1").stop();
+    cluster.getProcess("index-1").deleteHighWaterMark();
     cluster.getProcess("index-1").start();
     readOutput(
         "timeout 60 bash -c 'until listguard status | grep \"disk may be old\"; do :; done'");
     assertFailure("listguard status", 1, "unavailable");
+    assertFailure("listguard ls /", 1, "the disk may be old");
 
     assertThat(readOutput("listguard node confirm-disk 1; listguard ls /"))
         .contains("Confirmed 3 waiting replicas of node 1.", "/confirmed/");
@@ -274,6 +276,7 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
     List<ClusterProcess> survivors = cluster.getProcesses(ProcessRole.INDEX).subList(0, 2);
     for (ClusterProcess node : survivors) {
       node.stop();
+      node.deleteHighWaterMark();
     }
     for (ClusterProcess node : survivors) {
       node.start();

@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.listguard.common.Settings;
 import io.listguard.common.SettingsException;
+import io.listguard.server.IndexNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -252,6 +253,11 @@ public final class ClusterProcess {
     } catch (IOException | SettingsException e) {
       return true; // A damaged settings file must not prevent a stop.
     }
+  }
+
+  /** Has the effect of a reboot on a stopped index node. */
+  public void deleteHighWaterMark() throws IOException {
+    Files.deleteIfExists(IndexNode.createReplicationConfig(getSettings()).getMarkFile());
   }
 
   public void pause() throws IOException {

@@ -2,7 +2,6 @@ package io.listguard.launcher;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
-import io.listguard.server.IndexNode;
 import io.listguard.simulator.SimulatorControl;
 import java.io.Closeable;
 import java.io.IOException;
@@ -142,7 +141,7 @@ public final class LocalCluster implements Closeable {
 
   private void deleteHighWaterMarks() throws IOException {
     for (ClusterProcess node : getProcesses(ProcessRole.INDEX)) {
-      Files.deleteIfExists(IndexNode.createReplicationConfig(node.getSettings()).getMarkFile());
+      node.deleteHighWaterMark();
     }
   }
 

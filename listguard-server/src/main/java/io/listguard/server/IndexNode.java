@@ -46,6 +46,7 @@ import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.EndpointAdvertiser;
+import io.listguard.server.rpc.OutageExplainer;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.PeerRequestCounter;
 import io.listguard.server.rpc.RequestHandler;
@@ -245,7 +246,11 @@ public final class IndexNode {
             scheduler.clientLoops,
             new EndpointAdvertiser(
                 replicas::getClientEndpoints,
-                new RequestRecorder(metrics, auditLog, hotDirectories, handler)));
+                new RequestRecorder(
+                    metrics,
+                    auditLog,
+                    hotDirectories,
+                    new OutageExplainer(replicas::describeOutage, handler))));
     resources.register(clientServer::close);
     monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
 

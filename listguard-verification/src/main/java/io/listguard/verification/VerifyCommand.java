@@ -2,6 +2,7 @@ package io.listguard.verification;
 
 import io.listguard.verification.faults.FaultsCommand;
 import io.listguard.verification.faults.MembershipCommand;
+import io.listguard.verification.faults.RebuildCommand;
 import io.listguard.verification.scale.ExistingBucketCommand;
 import io.listguard.verification.scale.HotDirectoryCommand;
 import io.listguard.verification.scale.InterruptedRenameCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       FaultsCommand.class,
       MembershipCommand.class,
+      RebuildCommand.class,
       HotDirectoryCommand.class,
       InterruptedRenameCommand.class,
       PruningCommand.class,

@@ -51,6 +51,10 @@ final class RetriedCall {
   private boolean mayHaveApplied;
   private boolean decided;
   private @Nullable Failure permanentFailure;
+
+  /** The last reason that a node gave. The final attempt often ends in a timeout instead. */
+  private volatile String lastRefusal = "";
+
   private Scheduler.@Nullable Timer nextAttempt;
 
   /** An attempt with less time than a refusal takes would only make the outcome unknown. */
@@ -136,6 +140,7 @@ final class RetriedCall {
       }
     }
     if (response.hasFailure()) {
+      lastRefusal = response.getFailure().getMessage();
       handleFailure(node, response.getFailure());
     } else if (markDecided()) {
       result.complete(reply);
@@ -196,10 +201,13 @@ final class RetriedCall {
 
   private Failure summarizeFailures(Failure last) {
     Failure.Builder summary = last.toBuilder();
+    if (permanentFailure == null && !last.getMessage().contains(lastRefusal)) {
+      summary.setMessage(lastRefusal + ". Last attempt: " + last.getMessage());
+    }
     if (mayHaveApplied && policy.hasEffect()) {
       summary
           .setCode(ErrorCode.OUTCOME_UNKNOWN)
-          .setMessage("The request may have been applied. Last failure: " + last.getMessage());
+          .setMessage("The request may have been applied. Last failure: " + summary.getMessage());
     } else if (last.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       summary.setCode(ErrorCode.UNAVAILABLE);
     }

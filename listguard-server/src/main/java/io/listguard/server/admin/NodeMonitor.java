@@ -1,8 +1,5 @@
 package io.listguard.server.admin;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
@@ -22,7 +19,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /** Describes this node, as a status message and as metrics. It reads only local memory. */
@@ -82,12 +78,8 @@ public final class NodeMonitor {
             .setResources(resources)
             .setMaxWireVersion(WireVersions.CURRENT.max())
             .addAllHotDirectories(hotDirectories.getReport());
-    List<ReplicaStatus> groups = replicas.getStatus();
-    groups.forEach(replica -> addReplica(status, replica));
-    groups.stream()
-        .filter(replica -> !replica.waitReason().isEmpty())
-        .collect(groupingBy(ReplicaStatus::waitReason, TreeMap::new, counting()))
-        .forEach((reason, count) -> status.addWarnings(count + " replicas: " + reason));
+    replicas.getStatus().forEach(replica -> addReplica(status, replica));
+    status.addAllWarnings(replicas.listWarnings());
     reconciler.fillStatus(status);
     lagProbe.getLongestLag().ifPresent(lag -> status.setObservedLagMillis(lag.toMillis()));
     return status.build();

@@ -38,6 +38,7 @@ final class Peer {
   private final AtomicLong roundTripNanos = new AtomicLong();
   private volatile @Nullable NodeState state;
   private volatile String description = "not contacted yet";
+  private volatile long downSinceNanos = System.nanoTime();
 
   Peer(int nodeId, RpcTransport transport, HostAndPort address, Duration electionTimeout) {
     this.nodeId = nodeId;
@@ -56,6 +57,12 @@ final class Peer {
   /** Returns the reply to the last ping, or null if that failed. */
   @Nullable NodeState getState() {
     return state;
+  }
+
+  /** Returns whether no ping has succeeded for {@code duration}. */
+  boolean isDownFor(Duration duration) {
+    return state == null
+        && Duration.ofNanos(System.nanoTime() - downSinceNanos).compareTo(duration) > 0;
   }
 
   long getRoundTripNanos() {
@@ -101,6 +108,7 @@ final class Peer {
   private void recordPing(@Nullable NodeState reply, String newDescription) {
     if ((state == null) != (reply == null)) {
       LOG.info("Node {} is {}", nodeId, newDescription);
+      downSinceNanos = System.nanoTime();
     }
     state = reply;
     description = newDescription;

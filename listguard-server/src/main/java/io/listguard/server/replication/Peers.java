@@ -3,6 +3,7 @@ package io.listguard.server.replication;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Message;
 import io.listguard.common.Futures;
@@ -23,11 +24,13 @@ import io.listguard.server.replication.topology.Topologies;
 import io.listguard.server.replication.topology.TopologyStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -192,6 +195,19 @@ final class Peers implements AutoCloseable {
     return states;
   }
 
+  /** Returns the nodes that have been down for the rebuild delay. */
+  Set<Integer> getFailedNodeIds() {
+    Duration delay = config.settings().get(ReplicationSettings.REBUILD_DELAY);
+    return Set.copyOf(Maps.filterValues(peersById, peer -> peer.isDownFor(delay)).keySet());
+  }
+
+  List<Integer> listUnreachableNodes() {
+    return Topologies.listNodes(topology.get()).stream()
+        .map(NodeRecord::getId)
+        .filter(id -> !isReachable(id))
+        .toList();
+  }
+
   /** Returns the node that led the group's highest term at its last ping. */
   OptionalInt findLeader(int groupId) {
     return getReachableNodes().entrySet().stream()
@@ -199,6 +215,20 @@ final class Peers implements AutoCloseable {
         .max(Comparator.comparingLong(node -> node.getValue().getLeaderTerms(groupId)))
         .map(node -> OptionalInt.of(node.getKey()))
         .orElse(OptionalInt.empty());
+  }
+
+  String describeOutage() {
+    List<String> causes = new ArrayList<>();
+    listUnreachableNodes().forEach(nodeId -> causes.add(describeNode(nodeId)));
+    Maps.filterValues(getReachableNodes(), NodeState::getAwaitingReplicas)
+        .keySet()
+        .forEach(
+            nodeId ->
+                causes.add(
+                    "node "
+                        + nodeId
+                        + " (the disk may be old, so it waits for every other replica)"));
+    return String.join(", ", causes);
   }
 
   String describeNodes(List<Integer> nodeIds) {

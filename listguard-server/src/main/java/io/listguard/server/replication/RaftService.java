@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Answers the requests of replication.proto. No method blocks. */
 final class RaftService {
@@ -32,9 +33,15 @@ final class RaftService {
   private final HostContext host;
   private final Map<Integer, Replica> replicas;
   private final TopologyCoordinator coordinator;
+  private final BooleanSupplier diskLow;
   private final NodeState configuredState;
 
-  RaftService(HostContext host, Map<Integer, Replica> replicas, TopologyCoordinator coordinator) {
+  RaftService(
+      HostContext host,
+      Map<Integer, Replica> replicas,
+      TopologyCoordinator coordinator,
+      BooleanSupplier diskLow) {
+    this.diskLow = diskLow;
     this.host = host;
     this.replicas = replicas;
     this.coordinator = coordinator;
@@ -98,7 +105,10 @@ final class RaftService {
 
   private NodeState getNodeState() {
     NodeState.Builder state =
-        configuredState.toBuilder().setTopologyVersion(host.topology().get().getVersion());
+        configuredState.toBuilder()
+            .setTopologyVersion(host.topology().get().getVersion())
+            .setDiskLow(diskLow.getAsBoolean())
+            .setAwaitingReplicas(replicas.values().stream().anyMatch(Replica::needsStates));
     for (int groupId = 0; groupId < host.config().groupCount(); groupId++) {
       Replica replica = replicas.get(groupId);
       RaftLeadership leadership = replica == null ? null : replica.getLeadership();

@@ -180,6 +180,10 @@ final class Replica implements RpcFactoryAdapter.Sender {
     }
   }
 
+  boolean needsStates() {
+    return restartRule.needsStates();
+  }
+
   /** Returns whether the restart rule was restricting the replica. */
   synchronized boolean confirmDisk() {
     boolean wasRecovering = !stopped && !restartRule.isRecovered();
@@ -467,6 +471,10 @@ final class Replica implements RpcFactoryAdapter.Sender {
       node.stop();
     }
     rows.close();
+  }
+
+  long getFileBytes() {
+    return rows.getFileBytes();
   }
 
   RowReader getRows() {

@@ -3,6 +3,8 @@ package io.listguard.server.replication;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
@@ -31,6 +33,7 @@ import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.proto.Topology;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
+import io.listguard.server.replication.topology.TopologyPlanner;
 import io.listguard.server.replication.topology.TopologyStore;
 import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.RowReader;
@@ -38,6 +41,7 @@ import io.listguard.server.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -77,13 +81,15 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   private long appliedTopologyVersion = -1;
 
   private CompletableFuture<Void> maintenance = completedFuture(null);
+  private volatile long rebuildBytes;
+  private volatile boolean diskLow;
 
   private ReplicaHost(HostContext context, Closer resources) {
     this.context = context;
     this.resources = resources;
     this.logBytes = context.config().settings().get(ReplicationSettings.LOG_SIZE);
     this.coordinator = new TopologyCoordinator(context, replicas);
-    this.service = new RaftService(context, replicas, coordinator);
+    this.service = new RaftService(context, replicas, coordinator, () -> diskLow);
   }
 
   /** Opens or creates the data directory. The host then answers state queries. */
@@ -236,6 +242,46 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
       }
     }
     context.log().deleteUnusedSegments();
+    rebuildBytes = estimateRebuildBytes();
+    diskLow = context.config().directory().toFile().getUsableSpace() < rebuildBytes;
+  }
+
+  /** Partitions have similar sizes. Compactions and snapshots can double that of a replica. */
+  private long estimateRebuildBytes() {
+    long replicaBytes = replicas.values().stream().mapToLong(Replica::getFileBytes).max().orElse(0);
+    return 2 * (logBytes + TopologyPlanner.MAX_CONCURRENT_MOVES * replicaBytes);
+  }
+
+  /** Returns why replicas of this node wait, with the number of replicas for each reason. */
+  private List<String> listWaitReasons() {
+    Multiset<String> reasons = TreeMultiset.create();
+    getStatus().stream()
+        .map(ReplicaStatus::waitReason)
+        .filter(reason -> !reason.isEmpty())
+        .forEach(reasons::add);
+    return reasons.entrySet().stream()
+        .map(entry -> entry.getCount() + " replicas: " + entry.getElement())
+        .toList();
+  }
+
+  /** Returns the conditions that may need an operator. Does not block. */
+  public List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>(listWaitReasons());
+    if (diskLow && replicas.size() < context.config().groupCount()) {
+      warnings.add(
+          "The node accepts no more replicas until its disk has %d MiB free"
+              .formatted(rebuildBytes >> 20));
+    }
+    if (findLeader(TopologyCoordinator.GROUP_ID)
+        .equals(OptionalInt.of(context.config().nodeId()))) {
+      warnings.addAll(Topologies.describeFailedNodes(context.topology().get()));
+    }
+    return warnings;
+  }
+
+  /** Names the nodes that are down or held back by the restart rule. Is empty if there are none. */
+  public String describeOutage() {
+    return context.peers().describeOutage();
   }
 
   /** Returns the input of {@link Leadership#confirm(TermReport)}, if the node runs a replica. */
@@ -325,7 +371,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return context.failure().copy();
   }
 
-  /** Transfers this node's leaderships, stops its replicas and removes the high-water mark. */
+  /** Transfers this node's leaderships and stops its replicas. The high-water mark stays. */
   @Override
   public synchronized void close() {
     if (ticker.isShutdown()) {
@@ -335,9 +381,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     maintenance.exceptionally(failure -> null).join();
     try (resources) {
       runInParallel(replicas.values(), this::retireReplica);
-      if (!context.failure().isDone()) {
-        context.mark().delete();
-      }
+
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

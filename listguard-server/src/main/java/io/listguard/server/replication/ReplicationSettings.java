@@ -21,6 +21,12 @@ public final class ReplicationSettings {
               timeout -> timeout.toMillis() >= 100 && timeout.toMillis() <= 60_000),
           "750ms",
           "How long a node may be silent before its groups elect other leaders.");
+  public static final Setting<Duration> REBUILD_DELAY =
+      new Setting<>(
+          "replication.rebuild-delay",
+          ValueType.POSITIVE_DURATION,
+          "10m",
+          "How long a node may be down before its replicas are rebuilt on other nodes.");
   public static final Setting<Long> LOG_SIZE =
       new Setting<>(
           "replication.log-size",
@@ -65,6 +71,7 @@ public final class ReplicationSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           ELECTION_TIMEOUT,
+          REBUILD_DELAY,
           LOG_SIZE,
           SNAPSHOT_RATE,
           ADVERTISED_ADDRESS,

@@ -6,8 +6,8 @@ import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
-import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.proto.Topology;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import java.util.Collection;
@@ -62,7 +62,7 @@ final class RestartRule {
     boolean isFounded =
         log.getState(groupId).term() > 0
             || states.stream().anyMatch(state -> state.getTerm() > 0)
-            || listUnreachableNodes().isEmpty();
+            || host.peers().listUnreachableNodes().isEmpty();
     // An old disk also has an old topology, so the members must agree on who the members are.
     if (isFounded
         && states.size() == requiredIds.size()
@@ -73,22 +73,21 @@ final class RestartRule {
     }
   }
 
-  /** Excludes only an unreachable node that an operator removed and that is being replaced. */
   private List<Integer> listRequiredNodes(Members members) {
-    return members.listOthers(nodeId).stream()
-        .filter(
-            id ->
-                members.targetIds().contains(id)
-                    || host.peers().isReachable(id)
-                    || !Topologies.isLeaving(host.topology().get(), id))
-        .toList();
+    return members.listOthers(nodeId).stream().filter(id -> !maySkipNode(members, id)).toList();
   }
 
-  private List<Integer> listUnreachableNodes() {
-    return Topologies.listNodes(host.topology().get()).stream()
-        .map(NodeRecord::getId)
-        .filter(id -> !host.peers().isReachable(id))
-        .toList();
+  /**
+   * Only an unreachable node that is being replaced can be skipped. If an operator removed it, its
+   * log is given up. If it merely failed, it may hold the only copy of a write, so it is skipped
+   * only by a replica that shares no configuration, and therefore no quorum, with it.
+   */
+  private boolean maySkipNode(Members members, int otherId) {
+    Topology topology = host.topology().get();
+    return !members.targetIds().contains(otherId)
+        && !host.peers().isReachable(otherId)
+        && (Topologies.isLeaving(topology, otherId)
+            || (Topologies.isFailed(topology, otherId) && !members.previousIds().contains(nodeId)));
   }
 
   String getWaitReason() {
@@ -96,7 +95,7 @@ final class RestartRule {
             ? "the disk may be old, so every other replica must report its log"
             : "the log is behind that of another replica")
         + "; unreachable: ["
-        + host.peers().describeNodes(listUnreachableNodes())
+        + host.peers().describeNodes(host.peers().listUnreachableNodes())
         + "]";
   }
 

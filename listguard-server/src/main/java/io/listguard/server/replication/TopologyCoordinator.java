@@ -14,6 +14,7 @@ import io.listguard.server.replication.topology.TopologyPlanner;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.StorageException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ final class TopologyCoordinator {
   /** Above every table tag of the transaction layer. */
   private static final ByteString TOPOLOGY_KEY = ByteString.fromHex("ffff");
 
-  private record PlannerInput(long term, long version, Map<Integer, NodeState> reachableNodes) {}
+  private record PlannerInput(
+      long term, long version, Map<Integer, NodeState> reachableNodes, Set<Integer> failedIds) {}
 
   private final HostContext host;
   private final Map<Integer, Replica> replicas;
@@ -47,7 +49,8 @@ final class TopologyCoordinator {
           new PlannerInput(
               leadership.getTerm(),
               host.topology().get().getVersion(),
-              host.peers().getReachableNodes());
+              host.peers().getReachableNodes(),
+              host.peers().getFailedNodeIds());
       if (!input.equals(lastInput) || lastStep.isCompletedExceptionally()) {
         lastInput = input;
         lastStep = changeMembers(MembershipChange.getDefaultInstance());
@@ -69,7 +72,10 @@ final class TopologyCoordinator {
     Topology current = readTopology(leadership);
     Map<Integer, NodeState> reachableNodes = host.peers().getReachableNodes();
     Topology next =
-        TopologyPlanner.planNextStep(Topologies.changeMembers(current, change), reachableNodes);
+        TopologyPlanner.planNextStep(
+            Topologies.changeMembers(current, change),
+            reachableNodes,
+            host.peers().getFailedNodeIds());
     if (!next.equals(current)) {
       next = next.toBuilder().setVersion(current.getVersion() + 1).build();
       var batch = new RowBatch();

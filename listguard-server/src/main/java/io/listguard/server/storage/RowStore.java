@@ -133,6 +133,21 @@ public final class RowStore implements RowReader, AutoCloseable {
     }
   }
 
+  /** Returns the size of the table files, or 0 while the rows are closed. */
+  public long getFileBytes() {
+    RocksDB rows = tryAcquireDatabase();
+    if (rows == null) {
+      return 0;
+    }
+    try {
+      return rows.getLongProperty("rocksdb.live-sst-files-size");
+    } catch (RocksDBException e) {
+      throw reportFailure("measure", e);
+    } finally {
+      useLock.unlock();
+    }
+  }
+
   /** Hashes the rows as they are during this call. The scan runs on {@code executor}. */
   public CompletableFuture<Long> computeChecksum(Executor executor) {
     RocksDB rows = acquireDatabase();
@@ -196,6 +211,14 @@ public final class RowStore implements RowReader, AutoCloseable {
 
   /** Returns the database with {@code useLock} held. */
   private RocksDB acquireDatabase() {
+    RocksDB rows = tryAcquireDatabase();
+    if (rows == null) {
+      throw new IllegalStateException("The rows in " + directory + " are closed");
+    }
+    return rows;
+  }
+
+  private @Nullable RocksDB tryAcquireDatabase() {
     if (useLock.tryLock()) {
       RocksDB rows = database;
       if (rows != null) {
@@ -203,7 +226,7 @@ public final class RowStore implements RowReader, AutoCloseable {
       }
       useLock.unlock();
     }
-    throw new IllegalStateException("The rows in " + directory + " are closed");
+    return null;
   }
 
   private StorageException reportFailure(String operation, Exception cause) {

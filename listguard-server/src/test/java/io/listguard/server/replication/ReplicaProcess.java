@@ -124,6 +124,7 @@ final class ReplicaProcess {
       case "add" ->
           changeMembers(
               MembershipChange.newBuilder().setAddedNodeId(id).setAddedPeerAddress(words.get(2)));
+      case "progress" -> changeMembers(MembershipChange.newBuilder());
       case "remove" -> changeMembers(MembershipChange.newBuilder().setRemovedNodeId(id));
       case "put" -> putRow(id, words.get(2), copyFromUtf8(words.get(3)));
       case "fill" -> putRow(id, words.get(2), createRandomValue(Integer.parseInt(words.get(3))));

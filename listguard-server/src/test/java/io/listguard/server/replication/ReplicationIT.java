@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,9 @@ final class ReplicationIT {
 
   /** More writes per group than the log retains, so a node that misses them needs a snapshot. */
   private static final int LOG_OVERFLOW_WRITE_COUNT = 500;
+
+  private static final Settings SHORT_REBUILD_DELAY =
+      Settings.DEFAULTS.with(ReplicationSettings.REBUILD_DELAY, "3s");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
@@ -155,6 +159,53 @@ final class ReplicationIT {
       AWAIT.untilAsserted(
           () -> assertThat(cluster.getRoles(3)).hasSize(GROUP_COUNT).doesNotContain("RECOVERING"));
       assertNothingLost(cluster);
+    }
+  }
+
+  @Test
+  void replicasOfAFailedNodeAreRebuiltAndTheNodeRejoins() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 4, GROUP_COUNT, SHORT_REBUILD_DELAY)) {
+      startLoad(cluster, 0, 1, 2, 3);
+      cluster.killNodes(0);
+      for (int nodeId : new int[] {1, 2, 3}) {
+        AWAIT.untilAsserted(() -> assertThat(cluster.getRoles(nodeId)).hasSize(GROUP_COUNT));
+      }
+      cluster.awaitReply("progress");
+      cluster.killNodes(1);
+      awaitWrites(cluster, 50);
+
+      restartUnderLoad(cluster, 0, 1);
+      cluster.awaitReply("progress");
+      AWAIT.untilAsserted(
+          () -> assertThat(cluster.getRoles(0)).hasSizeBetween(4, 5).contains("LEADER"));
+      cluster.awaitReply("progress");
+      assertNothingLost(cluster);
+    }
+  }
+
+  @Test
+  void rebuildWaitsForTheFailedNodeThatAloneHasAWrite() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 5, 2, SHORT_REBUILD_DELAY)) {
+      // Group 0 is on nodes 0, 1 and 2, and group 1 on nodes 3, 4 and 0.
+      cluster.awaitReply("put 1 key old");
+      cluster.assertReplicasEqual(0);
+      cluster.assertReplicasEqual(1);
+      // Without a quorum in group 0, node 0 is not replaced while it misses the write.
+      cluster.killNodes(0, 1);
+      cluster.awaitReply("put 1 key new");
+      cluster.killNodes(3, 4);
+      cluster.eraseDisk(4);
+      cluster.startNodes(0, 1, 4);
+      AWAIT.until(
+          () ->
+              Stream.of(1, 2)
+                  .anyMatch(id -> Files.exists(cluster.getDataDirectory(id).resolve("group-1"))));
+      AWAIT
+          .during(Duration.ofSeconds(2))
+          .until(() -> cluster.broadcastRequest("get 1 key").isEmpty());
+
+      cluster.startNodes(3);
+      assertThat(cluster.awaitReply("get 1 key").text()).isEqualTo("new");
     }
   }
 

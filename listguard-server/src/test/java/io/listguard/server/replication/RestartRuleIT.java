@@ -59,6 +59,13 @@ final class RestartRuleIT {
   @EnumSource
   void replicaThatForgotAWriteWaitsForTheNodeThatHasIt(DiskFault fault) throws IOException {
     cluster.killNodes(A, B);
+    assertWaitAfterFault(fault);
+    cluster.assertReplicasEqual(0);
+    cluster.killNodes(A);
+    assertValue(NEW_VALUE);
+  }
+
+  private void assertWaitAfterFault(DiskFault fault) throws IOException {
     switch (fault) {
       case EMPTY -> cluster.eraseDisk(B);
       case RESTORED -> cluster.restoreDisk(B);
@@ -71,9 +78,22 @@ final class RestartRuleIT {
 
     cluster.startNodes(A);
     assertValue(NEW_VALUE);
-    cluster.assertReplicasEqual(0);
-    cluster.killNodes(A);
+  }
+
+  @Test
+  void cleanRestartServesWithoutTheNodeThatIsDown() throws IOException {
+    assertThat(cluster.stopNode(A)).isZero();
+    assertThat(cluster.stopNode(B)).isZero();
+    cluster.startNodes(B, C);
     assertValue(NEW_VALUE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY", "RESTORED"})
+  void diskFaultAfterACleanStopIsDetected(DiskFault fault) throws IOException {
+    cluster.killNodes(A);
+    assertThat(cluster.stopNode(B)).isZero();
+    assertWaitAfterFault(fault);
   }
 
   @Test

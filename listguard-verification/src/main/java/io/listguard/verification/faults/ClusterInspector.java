@@ -156,7 +156,7 @@ public final class ClusterInspector implements AutoCloseable {
         status -> status.getNodesList().stream().allMatch(ClusterInspector::isRecovered));
   }
 
-  private static boolean isRecovered(NodeStatus node) {
+  static boolean isRecovered(NodeStatus node) {
     return node.getError().isEmpty()
         && node.getGroupsList().stream().noneMatch(group -> group.getRole().equals("recovering"));
   }

@@ -162,7 +162,7 @@ final class DiskFaults {
     }
   }
 
-  private static void clearDirectory(Path directory) throws IOException {
+  static void clearDirectory(Path directory) throws IOException {
     MoreFiles.deleteDirectoryContents(directory, ALLOW_INSECURE);
   }
 }

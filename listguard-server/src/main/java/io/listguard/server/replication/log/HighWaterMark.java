@@ -30,11 +30,10 @@ public final class HighWaterMark {
   private static final int POSITION_OFFSET = 8;
   private static final int FLAGS_OFFSET = 16;
 
-  private final Path file;
   private final ByteBuffer memory;
 
   public HighWaterMark(Path file, int groupCount) throws IOException {
-    this.file = file;
+
     this.memory = mapFile(file, FLAGS_OFFSET + groupCount);
   }
 
@@ -79,9 +78,5 @@ public final class HighWaterMark {
     memory.putLong(POSITION_OFFSET, position);
     VarHandle.fullFence();
     memory.putLong(RUN_ID_OFFSET, runId);
-  }
-
-  public void delete() throws IOException {
-    Files.deleteIfExists(file);
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * @param targetIds in order of preference as the leader
  * @param previousIds empty unless a replica is being moved
- * @param allIds {@code targetIds}, then the node that is giving up its replica
+ * @param allIds {@code targetIds}, then the nodes that are giving up their replicas
  * @param epoch rises whenever a move starts, is reversed or ends
  */
 public record Members(

@@ -59,7 +59,7 @@ public final class Topologies {
   static Endpoints createEndpoints(Topology topology) {
     var endpoints = Endpoints.newBuilder().setVersion(topology.getVersion());
     for (NodeRecord node : topology.getNodesList()) {
-      if (node.getState() != NodeRecord.State.ACTIVE) {
+      if (node.getState() != NodeRecord.State.ACTIVE || node.getFailed()) {
         continue;
       }
       if (!node.getClientAddress().isEmpty()) {
@@ -74,6 +74,28 @@ public final class Topologies {
   public static boolean isLeaving(Topology topology, int nodeId) {
     return topology.getNodesList().stream()
         .anyMatch(node -> node.getId() == nodeId && node.getState() != NodeRecord.State.ACTIVE);
+  }
+
+  public static boolean isFailed(Topology topology, int nodeId) {
+    return topology.getNodesList().stream()
+        .anyMatch(node -> node.getId() == nodeId && node.getFailed());
+  }
+
+  /** Describes the progress of the rebuild for each failed node. */
+  public static List<String> describeFailedNodes(Topology topology) {
+    List<String> descriptions = new ArrayList<>();
+    for (NodeRecord node : listNodes(topology)) {
+      if (node.getFailed()) {
+        long replicaCount =
+            topology.getGroupsList().stream()
+                .filter(group -> Members.of(group).allIds().contains(node.getId()))
+                .count();
+        descriptions.add(
+            "Node %d has been down for replication.rebuild-delay. Replicas that remain to be rebuilt on other nodes: %d"
+                .formatted(node.getId(), replicaCount));
+      }
+    }
+    return descriptions;
   }
 
   public static MembershipProgress describeProgress(

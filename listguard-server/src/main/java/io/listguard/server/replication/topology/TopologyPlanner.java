@@ -2,6 +2,7 @@ package io.listguard.server.replication.topology;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.listguard.server.replication.proto.GroupRecord;
 import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.NodeState;
@@ -17,11 +18,12 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Computes the next step towards a topology in which leaving nodes are empty, each group spans as
- * many zones as it can, and replicas and leaders are spread evenly, in that order of priority.
+ * Computes the next step towards a topology in which leaving and failed nodes are empty, each group
+ * spans as many zones as it can, and replicas and leaders are spread evenly, in that order of
+ * priority.
  */
 public final class TopologyPlanner {
-  private static final int MAX_CONCURRENT_MOVES = 3;
+  public static final int MAX_CONCURRENT_MOVES = 3;
 
   private record Move(
       GroupRecord.Builder group,
@@ -53,9 +55,15 @@ public final class TopologyPlanner {
     topology.getNodesBuilderList().forEach(node -> nodesById.put(node.getId(), node));
   }
 
-  /** Returns a topology equal to {@code current} if there is nothing to do. */
-  public static Topology planNextStep(Topology current, Map<Integer, NodeState> reachableNodes) {
+  /**
+   * Returns a topology equal to {@code current} if there is nothing to do.
+   *
+   * @param failedIds the nodes that have been down for the rebuild delay
+   */
+  public static Topology planNextStep(
+      Topology current, Map<Integer, NodeState> reachableNodes, Set<Integer> failedIds) {
     var planner = new TopologyPlanner(current, reachableNodes);
+    planner.markFailedNodes(failedIds);
     planner.finishMoves();
     planner.updateNodes();
     planner.raiseWireVersion();
@@ -64,6 +72,14 @@ public final class TopologyPlanner {
       planner.balanceLeaders();
     }
     return planner.topology.build();
+  }
+
+  /** The mark outlasts a change of the coordinator, whose successor may have just started. */
+  private void markFailedNodes(Set<Integer> failedIds) {
+    nodesById.forEach(
+        (id, node) ->
+            node.setFailed(
+                !reachableNodes.containsKey(id) && (node.getFailed() || failedIds.contains(id))));
   }
 
   private void finishMoves() {
@@ -136,26 +152,51 @@ public final class TopologyPlanner {
     Multiset<Integer> load = HashMultiset.create();
     groups.forEach(group -> load.addAll(group.getTargetIdsList()));
     List<Move> moves = new ArrayList<>();
-    for (GroupRecord.Builder group : groups) {
+    for (int groupId = 0; groupId < groups.size(); groupId++) {
+      GroupRecord.Builder group = groups.get(groupId);
       List<Integer> memberIds = group.getTargetIdsList();
-      long zoneCount = countZones(memberIds);
-      for (int toId : nodesById.keySet()) {
-        if (group.getPreviousIdsCount() > 0 || !isActive(toId) || memberIds.contains(toId)) {
+      Set<Integer> spareIds =
+          Sets.filter(nodesById.keySet(), id -> acceptsReplicas(id) && !memberIds.contains(id));
+      for (List<Integer> fromIds : listSources(groupId)) {
+        if (fromIds.size() > spareIds.size()) {
           continue;
         }
-        for (Integer fromId : memberIds) {
+        for (Set<Integer> toIds : Sets.combinations(spareIds, fromIds.size())) {
           List<Integer> targetIds = new ArrayList<>(memberIds);
-          targetIds.remove(fromId);
-          targetIds.add(toId);
-          if (reachableNodes.keySet().containsAll(targetIds)) {
-            long zoneGain = countZones(targetIds) - zoneCount;
-            int loadGap = load.count(fromId) - load.count(toId);
-            moves.add(new Move(group, targetIds, !isActive(fromId), zoneGain, loadGap));
-          }
+          targetIds.removeAll(fromIds);
+          targetIds.addAll(toIds);
+          long zoneGain = countZones(targetIds) - countZones(memberIds);
+          int loadGap =
+              fromIds.stream().mapToInt(load::count).sum()
+                  - toIds.stream().mapToInt(load::count).sum();
+          moves.add(new Move(group, targetIds, !isActive(fromIds.get(0)), zoneGain, loadGap));
         }
       }
     }
     return moves;
+  }
+
+  /**
+   * Returns each set of members that one move can replace. A new replica starts only once every
+   * target node has answered it, so the unreachable members must all be replaced together.
+   */
+  private List<List<Integer>> listSources(int groupId) {
+    GroupRecord.Builder group = groups.get(groupId);
+    if (group.getPreviousIdsCount() > 0) {
+      return List.of();
+    }
+    List<Integer> downIds =
+        group.getTargetIdsList().stream().filter(id -> !reachableNodes.containsKey(id)).toList();
+    if (downIds.isEmpty()) {
+      return group.getTargetIdsList().stream().map(List::of).toList();
+    }
+    boolean hasQuorum = 2 * downIds.size() < group.getTargetIdsCount();
+    return hasQuorum && downIds.stream().noneMatch(this::isActive) ? List.of(downIds) : List.of();
+  }
+
+  private boolean acceptsReplicas(int nodeId) {
+    NodeState state = reachableNodes.get(nodeId);
+    return isActive(nodeId) && state != null && !state.getDiskLow();
   }
 
   private void balanceLeaders() {
@@ -207,7 +248,7 @@ public final class TopologyPlanner {
   }
 
   private boolean isActive(int nodeId) {
-    return getNode(nodeId).getState() == NodeRecord.State.ACTIVE;
+    return getNode(nodeId).getState() == NodeRecord.State.ACTIVE && !getNode(nodeId).getFailed();
   }
 
   private NodeRecord.Builder getNode(int nodeId) {

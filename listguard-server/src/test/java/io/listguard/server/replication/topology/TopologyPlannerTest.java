@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.server.replication.proto.GroupRecord;
 import io.listguard.server.replication.proto.NodeRecord;
@@ -11,6 +12,8 @@ import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.Topology;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -55,6 +58,37 @@ final class TopologyPlannerTest {
     }
   }
 
+  @Property
+  void failedNodeIsReplacedWithinItsZoneAndRejoins(@ForAll @IntRange(max = 5) int failedId) {
+    Topology rebuilt = runPlanner(runPlanner(createTopology(6), 2), 2, Set.of(failedId), Set.of());
+    for (GroupRecord group : rebuilt.getGroupsList()) {
+      assertThat(Members.of(group).allIds())
+          .doesNotContain(failedId)
+          .map(id -> id / 2)
+          .containsExactlyInAnyOrder(0, 1, 2);
+    }
+    Topology rejoined = runPlanner(rebuilt, 2);
+    assertThat(Topologies.isFailed(rejoined, failedId)).isFalse();
+    assertBalanced(rejoined);
+  }
+
+  @Example
+  void twoFailedNodesOfFiveReplicasAreReplacedTogether() {
+    Topology initial = Topologies.createInitial(List.of(0, 1, 2, 3, 4, 5, 6), GROUP_COUNT, 5);
+    assertThat(runPlanner(initial, 0, Set.of(0, 1), Set.of()).getGroupsList())
+        .allSatisfy(group -> assertThat(Members.of(group).allIds()).containsOnly(2, 3, 4, 5, 6));
+  }
+
+  @Example
+  void groupKeepsItsMembersWithoutAQuorumOrDiskSpace() {
+    Topology initial = createTopology(5);
+    assertThat(initial.getGroups(0).getTargetIdsList()).containsOnly(0, 1, 2);
+    assertThat(runPlanner(initial, 0, Set.of(0, 1), Set.of()).getGroups(0).getEpoch()).isZero();
+    assertThat(runPlanner(initial, 0, Set.of(0), Set.of(3, 4)).getGroups(0).getEpoch()).isZero();
+    assertThat(runPlanner(initial, 0, Set.of(0), Set.of(3)).getGroups(0).getTargetIdsList())
+        .containsOnly(1, 2, 4);
+  }
+
   @Example
   void invalidChangesAreRefused() {
     assertRefused(createAddition(1), "cannot be used again");
@@ -86,6 +120,11 @@ final class TopologyPlannerTest {
 
   /** Settles every move at once. With {@code nodesPerZone} 0, no node has a zone. */
   private static Topology runPlanner(Topology topology, int nodesPerZone) {
+    return runPlanner(topology, nodesPerZone, Set.of(), Set.of());
+  }
+
+  private static Topology runPlanner(
+      Topology topology, int nodesPerZone, Set<Integer> failedIds, Set<Integer> diskLowIds) {
     for (int step = 0; step < 100; step++) {
       var state = NodeState.newBuilder();
       topology.getGroupsList().forEach(group -> state.addSettledEpochs(group.getEpoch()));
@@ -93,9 +132,13 @@ final class TopologyPlannerTest {
           TopologyPlanner.planNextStep(
               topology,
               Maps.toMap(
-                  listNodeIds(topology),
+                  Sets.difference(new TreeSet<>(listNodeIds(topology)), failedIds),
                   id ->
-                      state.setZone(nodesPerZone == 0 ? "" : "zone" + id / nodesPerZone).build()));
+                      state
+                          .setZone(nodesPerZone == 0 ? "" : "zone" + id / nodesPerZone)
+                          .setDiskLow(diskLowIds.contains(id))
+                          .build()),
+              failedIds);
       if (next.equals(topology)) {
         return next;
       }

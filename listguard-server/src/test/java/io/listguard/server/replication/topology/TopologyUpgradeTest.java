@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +25,8 @@ final class TopologyUpgradeTest {
     return TopologyPlanner.planNextStep(
         current,
         Maps.transformValues(
-            versionsByNode, version -> NodeState.newBuilder().setMaxWireVersion(version).build()));
+            versionsByNode, version -> NodeState.newBuilder().setMaxWireVersion(version).build()),
+        Set.of());
   }
 
   @Test
