@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
@@ -46,6 +47,8 @@ import picocli.CommandLine.Option;
 public final class LargeIndexCommand extends ScenarioCommand {
   private static final String ROOT = "/warehouse";
   private static final String FOREGROUND_DIRECTORY = "/foreground";
+  private static final String LISTED_DIRECTORY = "/listed";
+  private static final int LISTED_FILE_COUNT = 100;
   private static final int FOREGROUND_CALLS_PER_SECOND = 20;
   private static final int FOREGROUND_CALLER_COUNT = 1000;
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -61,14 +64,20 @@ public final class LargeIndexCommand extends ScenarioCommand {
   @Option(names = "--lookups", description = "Cold lookups of random files.")
   private int lookupCount = 2000;
 
+  @Option(names = "--listing-rate", description = "Listings per second during the import.")
+  private int listingRate = FOREGROUND_CALLS_PER_SECOND;
+
+  @Option(names = "--import-only", description = "Check the imported entries without any restart.")
+  private boolean importOnly;
+
   private GeneratedObjects getObjects() {
     return new GeneratedObjects(selectValue(entryCount, 1_000_000L, 100_000_000L), 1);
   }
 
   @Override
   Optional<String> findUsageError() {
-    return getObjects().objectCount() < 1
-        ? Optional.of("--entries must be positive")
+    return getObjects().objectCount() < 1 || listingRate < 1
+        ? Optional.of("--entries and --listing-rate must be positive")
         : Optional.empty();
   }
 
@@ -88,6 +97,11 @@ public final class LargeIndexCommand extends ScenarioCommand {
   void runScenario(ScenarioContext context) throws IOException, InterruptedException {
     context.putFigure("entry_count", getObjects().objectCount());
     importObjects(context);
+    if (importOnly) {
+      measureLookups(context);
+      measureListings(context);
+      return;
+    }
     ClusterProcess node = context.getIndexNode(0);
     node.kill();
     measureStart(context, "crash_restart", List.of(node));
@@ -145,8 +159,8 @@ public final class LargeIndexCommand extends ScenarioCommand {
     context.putFigure("max_resident_gib", context.readPeakResidentGib());
   }
 
-  /** Starts a light load in an authoritative directory, whose latency shows the import's effect. */
-  private static Map<String, OpenLoop> startForegroundCalls(ScenarioContext context) {
+  /** Starts a load in authoritative directories, whose latency shows the import's effect. */
+  private Map<String, OpenLoop> startForegroundCalls(ScenarioContext context) {
     ListGuardClient client = context.getClient();
     client.createDirectoryAsync(FOREGROUND_DIRECTORY).join();
     IntFunction<CompletableFuture<Void>> createFile =
@@ -156,8 +170,28 @@ public final class LargeIndexCommand extends ScenarioCommand {
                 .thenRun(() -> {});
     IntFunction<CompletableFuture<Void>> lookUpFile =
         unused -> client.lookupAsync(FOREGROUND_DIRECTORY + "/0").thenRun(() -> {});
+    IntFunction<CompletableFuture<Void>> listFiles =
+        unused ->
+            client
+                .listAsync(LISTED_DIRECTORY)
+                .thenAccept(
+                    listing ->
+                        checkAnswer(LISTED_DIRECTORY, LISTED_FILE_COUNT, Iterables.size(listing)));
     createFile.apply(0).join();
+    client.createDirectoryAsync(LISTED_DIRECTORY).join();
+    context.runCalls(
+        LISTED_FILE_COUNT,
+        LOOKUP_CONCURRENCY,
+        number ->
+            client
+                .putAsync(LISTED_DIRECTORY + "/" + number, new byte[0], CreateOptions.OVERWRITE)
+                .thenRun(() -> {}));
+    // Warms up the code of listings.
+    context.runCalls(10 * listingRate, 8 * LOOKUP_CONCURRENCY, listFiles);
     return ImmutableMap.of(
+        "foreground_listing",
+        new OpenLoop(
+            context, listingRate, Math.max(FOREGROUND_CALLER_COUNT, listingRate), listFiles),
         "foreground_create",
         new OpenLoop(context, FOREGROUND_CALLS_PER_SECOND, FOREGROUND_CALLER_COUNT, createFile),
         "foreground_lookup",
