@@ -201,6 +201,11 @@ final class RetriedCall {
 
   private Failure summarizeFailures(Failure last) {
     Failure.Builder summary = last.toBuilder();
+    if (lastRefusal.isEmpty() && last.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      summary.setMessage(
+          last.getMessage()
+              + ". The index nodes may be overloaded, or waiting for the object store");
+    }
     if (permanentFailure == null && !last.getMessage().contains(lastRefusal)) {
       summary.setMessage(lastRefusal + ". Last attempt: " + last.getMessage());
     }

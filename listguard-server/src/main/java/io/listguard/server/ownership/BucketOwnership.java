@@ -61,6 +61,9 @@ public final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
   private static final Duration ALARM_DURATION = Duration.ofHours(1);
 
+  /** Above the 5 s for which the store is retried, and below a client's default timeout. */
+  private static final Duration VERIFICATION_WAIT_TIMEOUT = Duration.ofSeconds(6);
+
   /** The value of the confirmation row once another cluster has replaced this one's object. */
   private static final ByteString REPLACED = ByteString.copyFromUtf8("replaced");
 
@@ -174,8 +177,28 @@ public final class BucketOwnership {
     }
     return isValid(verification)
         ? completedFuture(null)
-        : joinVerification()
+        : awaitVerification()
             .thenComposeAsync(unused -> requireNoConflict(), scheduler.getCallerExecutor());
+  }
+
+  /** Refuses in time for the client to learn the cause. The verification continues. */
+  private CompletableFuture<Listing> awaitVerification() {
+    CompletableFuture<Listing> result = joinVerification().copy();
+    Scheduler.Timer timeout =
+        scheduler.scheduleTimeout(
+            VERIFICATION_WAIT_TIMEOUT,
+            () ->
+                result.completeExceptionally(
+                    createStoreError(
+                        "no answer within " + VERIFICATION_WAIT_TIMEOUT.toSeconds() + " s")));
+    return result.whenComplete((listing, failure) -> timeout.cancel());
+  }
+
+  private static RequestException createStoreError(@Nullable String cause) {
+    return new RequestException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "The node has not verified the bucket's ownership within reconciler.ownership-grace, and the object store failed: "
+            + cause);
   }
 
   private synchronized CompletableFuture<Listing> joinVerification() {
@@ -185,10 +208,7 @@ public final class BucketOwnership {
               verifyOwnership(),
               ObjectStoreException.class,
               failure -> {
-                throw new RequestException(
-                    ErrorCode.STORE_UNAVAILABLE,
-                    "The node has not verified the bucket's ownership within reconciler.ownership-grace, and the object store failed: "
-                        + failure.getMessage());
+                throw createStoreError(failure.getMessage());
               });
     }
     return sharedVerification;

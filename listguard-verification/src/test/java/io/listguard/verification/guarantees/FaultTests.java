@@ -89,6 +89,7 @@ abstract class FaultTests extends ClusterTestBase {
       assertThat(defaultClient.list(toPath(""))).hasSize(1);
       cluster.getProcess("index-1").kill();
       cluster.getProcess("index-2").kill();
+      CompletableFuture<?> lookup = defaultClient.lookupAsync(toPath("f"));
 
       List<CompletableFuture<Result>> results =
           calls.stream().map(call -> ClientCalls.executeCall(defaultClient, call)).toList();
@@ -96,6 +97,10 @@ abstract class FaultTests extends ClusterTestBase {
       assertThat(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)))
           .succeedsWithin(Duration.ofSeconds(10));
       assertThat(results).noneMatch(result -> result.join().isAnswer());
+      assertThat(lookup)
+          .failsWithin(Duration.ofSeconds(10))
+          .withThrowableThat()
+          .withMessageContainingAll("No quorum", "node 1 (unreachable", "node 2 (unreachable");
       cluster.start();
       if (results.get(0).join() instanceof Result.Refused) {
         assertThat(listTree()).doesNotContain("new");
