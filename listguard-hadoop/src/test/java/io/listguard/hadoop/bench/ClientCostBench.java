@@ -1,4 +1,10 @@
 package io.listguard.hadoop.bench;
+import java.util.concurrent.CompletableFuture;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.client.listing.Listing;
+import io.listguard.client.Batch;
+import static io.listguard.hadoop.bench.Figures.printFigure;
+import static io.listguard.hadoop.bench.Figures.getMedianMillis;
 
 import static io.listguard.hadoop.bench.FileNames.checkEqual;
 
@@ -74,6 +80,7 @@ public final class ClientCostBench {
       switch (phase) {
         case "large" -> bench.measureLargeListings();
         case "glob" -> bench.measurePartitions();
+        case "append" -> bench.measureAppends();
         case "mix" -> bench.measureMix();
         case "writers" -> bench.measureWriters();
         default -> throw new IllegalArgumentException("unknown phase " + phase);
@@ -149,8 +156,46 @@ public final class ClientCostBench {
     long startCpuNanos = getCpuNanos();
     ClosedLoop.runAll(1, SAMPLE_COUNT, operation);
     printFigure(name + "_cpu_ms", (getCpuNanos() - startCpuNanos) / 1e6 / SAMPLE_COUNT);
-    printFigure(name + "_ms", getMedian(totalNanos) / 1e6);
-    printFigure(name + "_library_ms", getMedian(libraryNanos) / 1e6);
+    printFigure(name + "_ms", getMedianMillis(totalNanos));
+    printFigure(name + "_library_ms", getMedianMillis(libraryNanos));
+  }
+
+  /** Appends jobs to the partitions of a table as the atomic committer does, and lists them. */
+  private void measureAppends() throws Exception {
+    List<String> partitions = IntStream.range(0, 100).mapToObj(day -> "/day=" + day).toList();
+    // The first append includes the compilation of the nodes' code.
+    for (String round : List.of("first", "second", "third")) {
+      String table = options.resolvePath("table-" + System.nanoTime()).toString();
+      Directory job =
+          createDirectory(
+              table + "-job", 100_000, index -> "day=" + index % 100 + "/" + FileNames.getName(index));
+      for (String partition : partitions) {
+        client.put(table + partition + "/old", CONTENT, CreateOptions.EXCLUSIVE.withParents());
+      }
+      long startNanos = System.nanoTime();
+      var batch = new Batch();
+      var sources = startListings(job.path().toString(), partitions).iterator();
+      for (String partition : partitions) {
+        for (ListingEntry entry : sources.next().join()) {
+          String suffix = partition + "/" + entry.name();
+          batch.rename(job.path() + suffix, table + suffix, /* overwrite= */ false);
+        }
+      }
+      printFigure(round + "_append_planning_ms", (System.nanoTime() - startNanos) / 1e6);
+      client.apply(batch);
+      long commitNanos = System.nanoTime();
+      long hash = -partitions.size() * FileNames.hashName("old");
+      for (var listing : startListings(table, partitions)) {
+        hash += listing.join().stream().mapToLong(entry -> FileNames.hashName(entry.name())).sum();
+      }
+      printFigure(round + "_append_listing_ms", (System.nanoTime() - commitNanos) / 1e6);
+      printFigure(round + "_append_ms", (commitNanos - startNanos) / 1e6);
+      checkEqual(table, job.expectedHash(), hash);
+    }
+  }
+
+  private List<CompletableFuture<Listing>> startListings(String table, List<String> partitions) {
+    return partitions.stream().map(partition -> client.listAsync(table + partition)).toList();
   }
 
   private void measureMix() throws Exception {
@@ -263,13 +308,5 @@ public final class ClientCostBench {
 
   private static long getCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-  }
-
-  private static long getMedian(long[] values) {
-    return Arrays.stream(values).sorted().toArray()[values.length / 2];
-  }
-
-  private static void printFigure(String name, double value) {
-    System.out.printf(Locale.ROOT, "%s %.2f%n", name, value);
   }
 }

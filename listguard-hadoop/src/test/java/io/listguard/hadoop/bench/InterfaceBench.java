@@ -131,27 +131,14 @@ public final class InterfaceBench {
   private record GatewayApi(ObjectStore gateway) implements Api {
     @Override
     public long hashListing(String directory) {
-      return hashKeys(
+      return GatewayBench.hashKeys(gateway,
           ListRequest.ofDirectory(directory.substring(1) + "/"), InterfaceBench::hashLastName);
     }
 
     @Override
     public long hashTree(String directory) {
-      return hashKeys(
+      return GatewayBench.hashKeys(gateway,
           ListRequest.ofPrefix(directory.substring(1) + "/"), key -> FileNames.hashName("/" + key));
-    }
-
-    private long hashKeys(ListRequest request, ToLongFunction<String> hashKey) {
-      var hash = new LongAdder();
-      ListPages.visit(
-              gateway::listObjects,
-              request,
-              page -> {
-                page.objects().forEach(object -> hash.add(hashKey.applyAsLong(object.key())));
-                return CompletableFuture.completedFuture(true);
-              })
-          .join();
-      return hash.sum();
     }
 
     @Override
@@ -226,14 +213,11 @@ public final class InterfaceBench {
 
   private InterfaceBench(BenchOptions options) throws Exception {
     this.options = options;
-    Map<String, String> environment = new HashMap<>(System.getenv());
-    environment.put(
-        "LISTGUARD_STORE_ENDPOINT", environment.getOrDefault("LISTGUARD_GATEWAY_ENDPOINT", ""));
     hadoopApi = new HadoopApi(options.openFileSystems().get(0));
     apis.put("java", javaApi);
     apis.put("hadoop", hadoopApi);
-    apis.put("gateway", new GatewayApi(new S3ObjectStore(S3Config.fromEnvironment(environment))));
-    apis.put("cli", new CommandLineApi(environment.getOrDefault("LISTGUARD", "listguard")));
+    apis.put("gateway", new GatewayApi(GatewayBench.connectToGateway()));
+    apis.put("cli", new CommandLineApi(System.getenv().getOrDefault("LISTGUARD", "listguard")));
   }
 
   public static void main(String[] arguments) throws Exception {
