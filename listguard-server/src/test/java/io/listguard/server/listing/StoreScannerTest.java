@@ -2,12 +2,15 @@ package io.listguard.server.listing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.server.index.format.Rows;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -59,13 +62,26 @@ class StoreScannerTest {
         List.of(
             "part-%05d-job-c000.parquet"::formatted,
             "%06d_0"::formatted,
-            unused -> "20270108_kq3xe_" + new UUID(random.nextLong(), random.nextLong()));
+            unused -> "20270108_kq3xe_" + new UUID(random.nextLong(), random.nextLong()),
+            unused -> Base64.getUrlEncoder().encodeToString(Longs.toByteArray(random.nextLong())),
+            unused -> "events" + new String(random.ints(8, 'a', 'z' + 1).toArray(), 0, 8),
+            unused -> new String(random.ints(4, '一', '龥').toArray(), 0, 4));
     for (IntFunction<String> style : styles) {
       Scan scan = scanKeys(IntStream.range(0, 10_000).mapToObj(style).toList(), 100);
+      
       assertThat(scan.keys()).hasSize(10_000);
       assertThat(scan.roundTripCount()).isLessThan(15);
       assertThat(scan.requestCount()).isLessThan(150);
     }
+  }
+
+  @Example
+  void sparseNamesCostEmptyPages() {
+    LocalDate start = LocalDate.of(2000, 1, 1);
+    Scan scan = scanKeys(start.datesUntil(start.plusDays(10_000)).map(day -> day + ".csv").toList(), 100);
+    assertThat(scan.keys()).hasSize(10_000);
+    assertThat(scan.roundTripCount()).isLessThan(20);
+    assertThat(scan.requestCount()).isLessThan(400);
   }
 
   private static Scan scanKeys(List<String> names, int pageSize) {
