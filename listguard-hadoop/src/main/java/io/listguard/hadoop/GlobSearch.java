@@ -6,9 +6,11 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 record GlobSearch(
     ListGuardFileSystem fileSystem, StatusFactory statuses, FileSystem.Statistics statistics) {
-  private static final int MAX_CONCURRENT_READS = 64;
+  /** Two groups are in flight, so that the index serves one while the caller decodes the other. */
+  private static final int READS_PER_GROUP = 128;
 
   /** Returns the sorted matches, or null if there are none and {@code pattern} is a plain path. */
   FileStatus @Nullable [] findMatches(Path pattern, PathFilter filter) throws IOException {
@@ -97,12 +100,16 @@ record GlobSearch(
       List<Path> paths, Function<String, CompletableFuture<T>> read, BiConsumer<Path, T> consumer)
       throws IOException {
     statistics.incrementReadOps(paths.size());
-    for (List<Path> group : Lists.partition(paths, MAX_CONCURRENT_READS)) {
-      var results = group.stream().map(fileSystem::toClientPath).map(read).toList().iterator();
-      for (Path path : group) {
-        HadoopErrors.awaitIfFound(results.next(), path.toUri().getPath())
-            .ifPresent(result -> consumer.accept(path, result));
+    Iterator<Path> unsent = paths.iterator();
+    Queue<CompletableFuture<T>> pending = new ArrayDeque<>();
+    for (Path path : paths) {
+      if (pending.size() <= READS_PER_GROUP) {
+        while (pending.size() < 2 * READS_PER_GROUP && unsent.hasNext()) {
+          pending.add(read.apply(fileSystem.toClientPath(unsent.next())));
+        }
       }
+      HadoopErrors.awaitIfFound(pending.remove(), path.toUri().getPath())
+          .ifPresent(result -> consumer.accept(path, result));
     }
   }
 }

@@ -293,11 +293,7 @@ public class ListGuardFileSystem extends FileSystem {
 
   @Override
   public FileStatus[] listStatus(Path path) throws IOException {
-    Listing listing = fetchListing(path, ListOptions.CHILDREN);
-    Iterator<FileStatus> entries = statuses.iterateListing(makeQualified(path), listing);
-    var result = new FileStatus[Math.toIntExact(listing.getEntryCount())];
-    Arrays.setAll(result, unused -> entries.next());
-    return result;
+    return statuses.decodeListing(makeQualified(path), fetchListing(path, ListOptions.CHILDREN));
   }
 
   @Override

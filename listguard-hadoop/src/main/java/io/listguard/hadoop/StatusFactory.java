@@ -8,6 +8,7 @@ import io.listguard.protocol.listing.ListingCursor;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.StreamSupport;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -17,6 +18,9 @@ record StatusFactory(String owner, long blockSize) {
   private static final FsPermission FILE_PERMISSION = FsPermission.createImmutable((short) 0666);
   private static final FsPermission DIRECTORY_PERMISSION =
       FsPermission.createImmutable((short) 0777);
+
+  /** One thread needs about 10 ms for this many new paths. */
+  private static final int MIN_PARALLEL_ENTRY_COUNT = 16_384;
 
   FileStatus createStatus(Path path, FileInfo info) {
     return createStatus(path, info.isDirectory(), info.length(), info.modificationTimeMillis());
@@ -34,6 +38,21 @@ record StatusFactory(String owner, long blockSize) {
         Iterators.transform(
             listing.getBlocks().iterator(),
             block -> decodeBlock(qualifiedPath, listing.isFile(), block).iterator()));
+  }
+
+  FileStatus[] decodeListing(Path qualifiedPath, Listing listing) {
+    return decodeBlocks(qualifiedPath, listing.isFile(), listing.getBlocks());
+  }
+
+  /** Decodes a large listing on the calling thread and the common pool together. */
+  FileStatus[] decodeBlocks(Path qualifiedPath, boolean isFile, List<ListingBlock> blocks) {
+    int entryCount = Math.toIntExact(blocks.stream().mapToLong(ListingBlock::getEntryCount).sum());
+    List<FileStatus> statuses = new ArrayList<>(entryCount);
+    StreamSupport.stream(blocks.spliterator(), entryCount >= MIN_PARALLEL_ENTRY_COUNT)
+        .map(block -> decodeBlock(qualifiedPath, isFile, block))
+        .toList()
+        .forEach(statuses::addAll);
+    return statuses.toArray(FileStatus[]::new);
   }
 
   private List<FileStatus> decodeBlock(Path qualifiedPath, boolean isFile, ListingBlock block) {

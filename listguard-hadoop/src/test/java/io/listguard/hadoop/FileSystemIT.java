@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.listguard.common.Futures;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -113,6 +115,25 @@ class FileSystemIT {
     assertThat(fileSystem.globStatus(toPath("day=*/*.csv")))
         .extracting(FileStatus::getPath)
         .containsExactly(toPath("day=1/a.csv"), toPath("day=2/b.csv"));
+  }
+
+  @Test
+  void globReadsMoreDirectoriesThanItHasInFlight() throws IOException {
+    List<String> days = IntStream.range(1000, 1300).mapToObj(Integer::toString).toList();
+    touch(fileSystem, toPath("1000/a"));
+    touch(fileSystem, toPath("1299/a"));
+
+    var client = ((ListGuardFileSystem) fileSystem).getClient();
+    Futures.mapAll(
+            days, day -> client.createDirectoriesAsync(toPath(day + "/" + day).toUri().getPath()))
+        .join();
+
+    assertThat(fileSystem.globStatus(toPath("*/1*")))
+        .extracting(FileStatus::getPath)
+        .isEqualTo(days.stream().map(day -> toPath(day + "/" + day)).toList());
+    assertThat(fileSystem.globStatus(toPath("*/a")))
+        .extracting(FileStatus::getPath)
+        .containsExactly(toPath("1000/a"), toPath("1299/a"));
   }
 
   @Test

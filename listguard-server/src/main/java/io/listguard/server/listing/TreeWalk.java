@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
@@ -38,6 +39,11 @@ final class TreeWalk {
   private static final int MAX_SMALL_ENTRY_COUNT = 2048;
   private static final int MAX_READ_AHEAD_ENTRY_COUNT = 8192;
 
+  /** In a run of tiny directories, more are read ahead, and only this many entries of each. */
+  private static final int MAX_TINY_ENTRY_COUNT = 128;
+
+  private static final int MAX_TINY_LOOKAHEAD_DIRECTORIES = 512;
+
   /** Two pages of the store. A larger merged directory is not read ahead. */
   private static final int MAX_WINDOW_SIZE = 2000;
 
@@ -62,6 +68,8 @@ final class TreeWalk {
 
   /** How many directories in a row were read completely by their first batch. */
   private int smallDirectoryCount;
+
+  private int tinyDirectoryCount;
 
   TreeWalk(
       Scheduler scheduler,
@@ -171,14 +179,23 @@ final class TreeWalk {
       return subdirectory.thenApply(this::pushFrame);
     }
     // Siblings alone give no concurrency in a tree whose directories have few subdirectories.
-    int remainingCount = Math.min(smallDirectoryCount, MAX_LOOKAHEAD_DIRECTORIES);
+    int remainingCount = getLookaheadCount();
     for (Frame frame : stack) {
       remainingCount = frame.prefetchDescendants(remainingCount);
     }
     return subdirectory.thenApplyAsync(this::pushFrame, scheduler);
   }
 
+  private int getLookaheadCount() {
+    long pageRoom = (query.maxEntryCount() - writer.getEntryCount()) / 2;
+    return Math.max(
+        Math.min(smallDirectoryCount, MAX_LOOKAHEAD_DIRECTORIES),
+        (int) Longs.min(tinyDirectoryCount, MAX_TINY_LOOKAHEAD_DIRECTORIES, pageRoom));
+  }
+
   private boolean pushFrame(Frame frame) {
+    boolean tiny = frame.isFullyScanned() && frame.batch.size() < MAX_TINY_ENTRY_COUNT;
+    tinyDirectoryCount = tiny ? tinyDirectoryCount + 1 : 0;
     smallDirectoryCount = frame.isFullyScanned() ? smallDirectoryCount + 1 : 0;
     return stack.offerFirst(frame);
   }
@@ -269,8 +286,10 @@ final class TreeWalk {
     }
 
     private CompletableFuture<PathContents> readContents(Location pathLocation, int windowSize) {
+      int entryLimit =
+          getLookaheadCount() > MAX_LOOKAHEAD_DIRECTORIES ? MAX_TINY_ENTRY_COUNT : getScanLimit();
       return reader.openPath(
-          path, pathLocation, range, query.includeEtags(), timestamp, getScanLimit(), windowSize);
+          path, pathLocation, range, query.includeEtags(), timestamp, entryLimit, windowSize);
     }
 
     /**
