@@ -56,6 +56,11 @@ final class GatewayBucket implements S3Backend {
     }
 
     @Override
+    public boolean allowsReadAhead() {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<ByteBuffer> read(long offset, int maxLength) {
       ByteBuffer buffer = ByteBuffer.allocate(maxLength);
       return GatewayErrors.translate(() -> Objects.requireNonNull(file).read(offset, buffer))
@@ -69,6 +74,7 @@ final class GatewayBucket implements S3Backend {
   private final Scheduler scheduler;
   private final BufferBudget budget;
   private final UserAccess access;
+  private final ListingPrefetcher prefetcher;
 
   GatewayBucket(
       ListGuardClient client,
@@ -84,6 +90,7 @@ final class GatewayBucket implements S3Backend {
             region, owner, /* hasSnapshotListings= */ true, /* hasLongKeys= */ true);
     this.scheduler = scheduler;
     this.budget = budget;
+    this.prefetcher = new ListingPrefetcher();
     this.access = UserAccess.SHARED;
   }
 
@@ -95,6 +102,7 @@ final class GatewayBucket implements S3Backend {
     properties = origin.properties;
     scheduler = origin.scheduler;
     budget = origin.budget;
+    prefetcher = origin.prefetcher;
   }
 
   private NamespacePath toWritablePath(String key) {
@@ -237,7 +245,7 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
-    return ObjectListings.listPage(client, request);
+    return prefetcher.listPage(access.user().getTokenId(), request, next -> ObjectListings.listPage(client, next));
   }
 
   @Override

@@ -88,6 +88,10 @@ public enum ProcessRole {
       // Evicted listing blocks accumulate up to this limit, whose default grows with the heap.
       options.add("-XX:MaxDirectMemorySize=2g");
     }
+    if (this == GATEWAY) {
+      // In smaller regions, each 1 MiB transfer buffer would be a humongous object.
+      options.add("-XX:G1HeapRegionSize=4m");
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }

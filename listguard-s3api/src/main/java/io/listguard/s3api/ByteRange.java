@@ -1,10 +1,8 @@
 package io.listguard.s3api;
 
 import com.google.common.base.Strings;
-import io.listguard.common.Futures;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A range within an object. */
 public record ByteRange(long offset, long length) {
-  private static final int TRANSFER_BYTES = 1 << 20;
   private static final Pattern HEADER =
       Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,19})?|-(\\d{1,18}))");
 
@@ -41,20 +38,7 @@ public record ByteRange(long offset, long length) {
   /** Passes this range of {@code source} to {@code sink}, one buffer at a time. */
   public CompletableFuture<Void> transfer(
       S3Backend.ObjectReader source, Function<ByteBuffer, CompletableFuture<Void>> sink) {
-    var remaining = new AtomicLong(length);
-    return Futures.repeatWhile(
-        () ->
-            remaining.get() == 0
-                ? CompletableFuture.completedFuture(false)
-                : source
-                    .read(
-                        offset + length - remaining.get(),
-                        (int) Math.min(TRANSFER_BYTES, remaining.get()))
-                    .thenCompose(
-                        bytes -> {
-                          remaining.addAndGet(-bytes.remaining());
-                          return sink.apply(bytes).thenApply(unused -> true);
-                        }));
+    return new RangeTransfer(source, this).transferTo(sink);
   }
 
   /** Writes this range of {@code source} to {@code writer}, commits it and returns the ETag. */

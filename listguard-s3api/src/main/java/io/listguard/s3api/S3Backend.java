@@ -29,6 +29,11 @@ public interface S3Backend {
       return CompletableFuture.completedFuture(getHead().metadata());
     }
 
+    /** Returns whether reads may overlap, and each returns its whole {@code maxLength}. */
+    default boolean allowsReadAhead() {
+      return false;
+    }
+
     /** Returns 1 to {@code maxLength} bytes from {@code offset}, which is within the object. */
     CompletableFuture<ByteBuffer> read(long offset, int maxLength);
   }

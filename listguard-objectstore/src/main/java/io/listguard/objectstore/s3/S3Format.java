@@ -113,7 +113,7 @@ final class S3Format {
 
   private static UnaryOperator<String> getKeyDecoder(XmlElement result) {
     return "url".equals(result.findText("EncodingType"))
-        ? key -> URLDecoder.decode(key, UTF_8)
+        ? key -> key.indexOf('%') < 0 && key.indexOf('+') < 0 ? key : URLDecoder.decode(key, UTF_8)
         : key -> key;
   }
 
