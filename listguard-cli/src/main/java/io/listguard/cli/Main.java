@@ -31,6 +31,7 @@ import picocli.CommandLine.Command;
       DiskUsageCommand.class,
       ProtectCommand.class,
       UnprotectCommand.class,
+      WaitCommand.class,
       ImportCommand.class,
       AwaitConvergedCommand.class,
       FsckCommand.class,

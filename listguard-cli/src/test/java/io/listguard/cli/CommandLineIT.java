@@ -112,6 +112,15 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void waitSucceedsAtTheCommitAndFailsAtTheTimeout() throws IOException {
+    assertFailure(
+        "listguard wait /awaited --timeout 100ms", 1, "does not exist after the timeout of 100ms");
+    assertThat(
+            readOutput("listguard wait /awaited --timeout 1m & listguard mkdir /awaited; wait $!"))
+        .isEmpty();
+  }
+
+  @Test
   void writesCommitsListsReadsAndDeletesUnusualNames() throws IOException {
     assertThat(
             readOutput(

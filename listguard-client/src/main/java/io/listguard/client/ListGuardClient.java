@@ -100,13 +100,28 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   public CompletableFuture<Boolean> existsAsync(String path) {
-    return callWithPath(
-        path,
-        parsed ->
-            Calls.recover(
-                namespace.lookup(parsed).thenApply(unused -> true),
-                ErrorCode.NOT_FOUND,
-                () -> completedFuture(false)));
+    return callWithPath(path, namespace::checkExists);
+  }
+
+  /**
+   * Returns true as soon as {@code path} exists, or false if it is absent after {@code timeout}. An
+   * outage fails the call only if it outlasts {@code timeout}.
+   */
+  public boolean waitForPath(String path, Duration timeout) throws ListGuardException {
+    CompletableFuture<Boolean> result = waitForPathAsync(path, timeout);
+    try {
+      return Calls.awaitRead(result);
+    } finally {
+      result.cancel(false);
+    }
+  }
+
+  /** Cancelling the future ends the wait. */
+  public CompletableFuture<Boolean> waitForPathAsync(String path, Duration timeout) {
+    var waiter = new PathWaiter(sender, namespace, timeout);
+    CompletableFuture<Boolean> result = callWithPath(path, waiter::waitForPath);
+    Futures.addCallback(result, unused -> {}, failure -> waiter.cancel());
+    return result;
   }
 
   /** Returns a snapshot of a directory's children, or of the file at {@code path}. */

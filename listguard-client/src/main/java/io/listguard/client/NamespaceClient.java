@@ -70,6 +70,11 @@ final class NamespaceClient {
         .thenApply(reply -> reply.message().getLookup());
   }
 
+  CompletableFuture<Boolean> checkExists(NamespacePath path) {
+    return Calls.recover(
+        lookup(path).thenApply(unused -> true), ErrorCode.NOT_FOUND, () -> completedFuture(false));
+  }
+
   /** Returns the directory that {@code path} leads to at some instant during the call. */
   CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
     return resolve(path, createMissing, sender.createDeadline());

@@ -2,6 +2,7 @@ package io.listguard.server;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -47,6 +48,7 @@ import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.EndpointAdvertiser;
 import io.listguard.server.rpc.OutageExplainer;
+import io.listguard.server.rpc.PathWatcher;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.PeerRequestCounter;
 import io.listguard.server.rpc.RequestHandler;
@@ -57,6 +59,7 @@ import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -216,7 +219,17 @@ public final class IndexNode {
             tokens,
             services.getProtectedPaths());
 
-    startPeerServer(services.createHandler(admin::createHandler));
+    var watcher =
+        new PathWatcher(
+            scheduler,
+            services.getNamespace()::lookUp,
+            peers,
+            () ->
+                Sets.difference(
+                    getPeerAddresses().keySet(), Set.of(settings.get(NodeSettings.NODE_ID))));
+
+    startPeerServer(
+        services.createHandler(next -> admin.createHandler(watcher.createPeerHandler(next))));
     resources.register(auditLog::close);
     resources.register(services::close);
     resources.register(replicas::close);
@@ -239,8 +252,9 @@ public final class IndexNode {
                     tokens,
                     admin.createHandler(
                         backups.createHandler(
-                            new AdmissionControl(
-                                scheduler, scheduler.listRequestThreads(), next)))));
+                            watcher.createClientHandler(
+                                new AdmissionControl(
+                                    scheduler, scheduler.listRequestThreads(), next))))));
     RpcServer clientServer =
         startClientServer(
             scheduler.clientLoops,

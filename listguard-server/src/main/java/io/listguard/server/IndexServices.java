@@ -116,6 +116,10 @@ public final class IndexServices implements AutoCloseable {
     return namespace.getProtectedPaths();
   }
 
+  public NamespaceService getNamespace() {
+    return namespace;
+  }
+
   public Reconciler getReconciler() {
     return reconciler;
   }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
@@ -25,9 +26,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +119,51 @@ class ListingIT {
     }
 
     assertThat(keys).isEqualTo(expected);
+  }
+
+  @Test
+  void waitersOutlastTheFailureOfTheirNode() throws IOException {
+    createFiles("/awaited/_temporary", 0, 1);
+    List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
+    try (var closer = Closer.create()) {
+      var builder = ListGuardClient.builder().environment(cluster.getEnvironment());
+      // Each client chooses a random node.
+      while (waiters.size() < 60) {
+        ListGuardClient waiter = builder.build();
+        closer.register(waiter::close);
+        waiters.add(waiter.waitForPathAsync("/awaited/day=1/_SUCCESS", Duration.ofDays(1)));
+      }
+      assertThat(client.waitForPath("/awaited/day=1", Duration.ofMillis(500))).isFalse();
+
+      cluster.getProcess("index-0").kill();
+      client.put("/awaited/_temporary/_SUCCESS", new byte[0], CreateOptions.EXCLUSIVE);
+      assertThat(waiters).noneMatch(CompletableFuture::isDone);
+      client.rename("/awaited/_temporary", "/awaited/day=1");
+
+      assertThat(Futures.mapAll(waiters, waiter -> waiter))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isEqualTo(Collections.nCopies(waiters.size(), true));
+    } finally {
+      cluster.start();
+    }
+  }
+
+  @Test
+  void waiterFindsDirectWriteAndFailsWhenItsClientCloses() throws IOException {
+    CompletableFuture<Boolean> abandoned;
+    try (var waiter = ListGuardClient.builder().environment(cluster.getEnvironment()).build();
+        var store = new S3ObjectStore(S3Config.fromEnvironment(cluster.getEnvironment()))) {
+      abandoned = waiter.waitForPathAsync("/direct/never", ChronoUnit.FOREVER.getDuration());
+      CompletableFuture<Boolean> found =
+          waiter.waitForPathAsync("/direct/file", Duration.ofDays(1));
+      assertThat(waiter.waitForPath("/direct/file", Duration.ZERO)).isFalse();
+      store.putObject("direct/file", ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null).join();
+      assertThat(found).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+    }
+    assertThat(abandoned)
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withCauseInstanceOf(NotAppliedException.class);
   }
 
   @Test

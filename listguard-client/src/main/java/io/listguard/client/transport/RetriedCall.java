@@ -134,7 +134,9 @@ final class RetriedCall {
     sender.recordEndpoints(response);
     if (!response.hasFailure() || !isRetryable(response.getFailure())) {
       sender.recordClusterTime(response);
-      sender.recordLatency(scheduler.nanoTime() - attemptStartNanos[node]);
+      if (policy.hedged()) {
+        sender.recordLatency(scheduler.nanoTime() - attemptStartNanos[node]);
+      }
       if (node != firstNode) {
         sender.preferNode(channels.get(node));
       }

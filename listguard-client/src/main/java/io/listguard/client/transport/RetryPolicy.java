@@ -15,6 +15,11 @@ public record RetryPolicy(long deadlineNanos, boolean hedged, boolean hasEffect)
     return new RetryPolicy(deadlineNanos, true, false);
   }
 
+  /** For a request that a node holds on purpose. */
+  public static RetryPolicy forLongRead(long deadlineNanos) {
+    return new RetryPolicy(deadlineNanos, false, false);
+  }
+
   public static RetryPolicy forMutation(long deadlineNanos) {
     return new RetryPolicy(deadlineNanos, true, true);
   }

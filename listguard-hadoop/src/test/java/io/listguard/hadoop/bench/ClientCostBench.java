@@ -1,17 +1,17 @@
 package io.listguard.hadoop.bench;
-import java.util.concurrent.CompletableFuture;
-import io.listguard.protocol.listing.ListingEntry;
-import io.listguard.client.listing.Listing;
-import io.listguard.client.Batch;
-import static io.listguard.hadoop.bench.Figures.printFigure;
-import static io.listguard.hadoop.bench.Figures.getMedianMillis;
 
+import static io.listguard.hadoop.bench.Figures.getMedianMillis;
+import static io.listguard.hadoop.bench.Figures.printFigure;
 import static io.listguard.hadoop.bench.FileNames.checkEqual;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.Listing;
+import io.listguard.common.Futures;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
@@ -19,14 +19,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -81,6 +83,7 @@ public final class ClientCostBench {
         case "large" -> bench.measureLargeListings();
         case "glob" -> bench.measurePartitions();
         case "append" -> bench.measureAppends();
+        case "wait" -> bench.measureWaiters();
         case "mix" -> bench.measureMix();
         case "writers" -> bench.measureWriters();
         default -> throw new IllegalArgumentException("unknown phase " + phase);
@@ -168,7 +171,9 @@ public final class ClientCostBench {
       String table = options.resolvePath("table-" + System.nanoTime()).toString();
       Directory job =
           createDirectory(
-              table + "-job", 100_000, index -> "day=" + index % 100 + "/" + FileNames.getName(index));
+              table + "-job",
+              100_000,
+              index -> "day=" + index % 100 + "/" + FileNames.getName(index));
       for (String partition : partitions) {
         client.put(table + partition + "/old", CONTENT, CreateOptions.EXCLUSIVE.withParents());
       }
@@ -196,6 +201,46 @@ public final class ClientCostBench {
 
   private List<CompletableFuture<Listing>> startListings(String table, List<String> partitions) {
     return partitions.stream().map(partition -> client.listAsync(table + partition)).toList();
+  }
+
+  /** Each waiter has its own client. Times run from the start of the commit. */
+  private void measureWaiters() throws Exception {
+    List<ListGuardClient> waiters =
+        Stream.generate(ListGuardClient::fromEnvironment).limit(2000).toList();
+    long[] slowestNanos = new long[SAMPLE_COUNT];
+    for (int round = 0; round < SAMPLE_COUNT; round++) {
+      String job =
+          createDirectory("job-" + System.nanoTime(), 1, index -> "_SUCCESS").path().toString();
+      var results =
+          Futures.mapAll(
+              waiters,
+              waiter -> waiter.waitForPathAsync(job + "-output/_SUCCESS", Duration.ofMinutes(1)));
+      Thread.sleep(round == 0 ? 2000 : 300);
+      if (round == SAMPLE_COUNT - 1) {
+        printFigure("wait_index_cores", measureIndexCores());
+      }
+      checkEqual(job, false, results.isDone());
+      long startNanos = System.nanoTime();
+      client.rename(job, job + "-output");
+      checkEqual(job, false, results.join().contains(false));
+      slowestNanos[round] = System.nanoTime() - startNanos;
+    }
+    printFigure("wait_idle_index_cores", measureIndexCores());
+    printFigure("wait_first_slowest_ms", slowestNanos[0] / 1e6);
+    printFigure("wait_median_slowest_ms", getMedianMillis(slowestNanos));
+  }
+
+  /** Returns the mean CPU use of the local cluster's index nodes during one round of watches. */
+  private static double measureIndexCores() throws InterruptedException {
+    LongSupplier getCpuMillis =
+        () ->
+            Stream.of(System.getenv().getOrDefault("INDEX_PROCESS_IDS", "").split("\\s+"))
+                .map(id -> ProcessHandle.of(Long.parseLong(id)).orElseThrow().info())
+                .mapToLong(info -> info.totalCpuDuration().orElseThrow().toMillis())
+                .sum();
+    long startMillis = getCpuMillis.getAsLong();
+    Thread.sleep(5000);
+    return (getCpuMillis.getAsLong() - startMillis) / 5000.0;
   }
 
   private void measureMix() throws Exception {

@@ -146,7 +146,8 @@ public final class GatewayBench {
         endpoint -> (endpoint.equals(store) ? "direct/" : "guarded/") + name;
     compareEndpoints(
         "put_" + name,
-        endpoint -> (caller, index) -> upload(endpoint, getKey.apply(endpoint), content, partBytes));
+        endpoint ->
+            (caller, index) -> upload(endpoint, getKey.apply(endpoint), content, partBytes));
     compareEndpoints(
         "get_" + name,
         endpoint ->

@@ -6,28 +6,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
-import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.objectstore.s3.S3Config;
-import io.listguard.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
@@ -131,14 +124,18 @@ public final class InterfaceBench {
   private record GatewayApi(ObjectStore gateway) implements Api {
     @Override
     public long hashListing(String directory) {
-      return GatewayBench.hashKeys(gateway,
-          ListRequest.ofDirectory(directory.substring(1) + "/"), InterfaceBench::hashLastName);
+      return GatewayBench.hashKeys(
+          gateway,
+          ListRequest.ofDirectory(directory.substring(1) + "/"),
+          InterfaceBench::hashLastName);
     }
 
     @Override
     public long hashTree(String directory) {
-      return GatewayBench.hashKeys(gateway,
-          ListRequest.ofPrefix(directory.substring(1) + "/"), key -> FileNames.hashName("/" + key));
+      return GatewayBench.hashKeys(
+          gateway,
+          ListRequest.ofPrefix(directory.substring(1) + "/"),
+          key -> FileNames.hashName("/" + key));
     }
 
     @Override

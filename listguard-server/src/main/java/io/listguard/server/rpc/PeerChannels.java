@@ -148,15 +148,18 @@ public final class PeerChannels implements PeerTransport {
   }
 
   public CompletableFuture<AdminResponse> sendAdmin(int nodeId, AdminRequest body) {
-    var request = Request.newBuilder().setAdmin(body).build();
-    return send(
-            new Route(nodeId, null), RpcService.CLIENT, request, Response.parser(), ADMIN_TIMEOUT)
+    return sendRequest(nodeId, Request.newBuilder().setAdmin(body).build(), ADMIN_TIMEOUT)
+        .thenApply(Response::getAdmin);
+  }
+
+  CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout) {
+    return send(new Route(nodeId, null), RpcService.CLIENT, request, Response.parser(), timeout)
         .thenApply(
             response -> {
               if (response.hasFailure()) {
                 throw new RequestException(response.getFailure());
               }
-              return response.getAdmin();
+              return response;
             });
   }
 

@@ -32,7 +32,7 @@ public final class Rights {
       }
     }
     // Clients look up the ancestors of the paths that they create.
-    boolean allowAncestors = request.hasLookup() || request.hasResolve();
+    boolean allowAncestors = request.hasLookup() || request.hasResolve() || request.hasWatchPath();
     getPaths(request)
         .map(NamespacePath::parse)
         .forEach(path -> Grants.checkPath(principal, required, path, allowAncestors));
@@ -62,7 +62,7 @@ public final class Rights {
 
   private static Right getRequiredRight(Request request) {
     return switch (request.getBodyCase()) {
-      case LOOKUP, LIST -> Right.RIGHT_READ;
+      case LOOKUP, LIST, WATCH_PATH -> Right.RIGHT_READ;
       case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
       case ADMIN ->
           isStatusRequest(request) || request.getAdmin().hasListProtectedPath()
@@ -88,6 +88,7 @@ public final class Rights {
       case LOOKUP -> Stream.of(request.getLookup().getPath());
       case RESOLVE -> Stream.of(getDeepestPath(request.getResolve()));
       case LIST -> Stream.of(request.getList().getPath());
+      case WATCH_PATH -> Stream.of(request.getWatchPath());
       case MUTATION -> getTargets(request.getMutation()).map(Target::getPath);
       case OVERLAY ->
           Stream.of(
