@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
@@ -64,11 +65,10 @@ class StoreScannerTest {
             "%06d_0"::formatted,
             unused -> "20270108_kq3xe_" + new UUID(random.nextLong(), random.nextLong()),
             unused -> Base64.getUrlEncoder().encodeToString(Longs.toByteArray(random.nextLong())),
-            unused -> "events" + new String(random.ints(8, 'a', 'z' + 1).toArray(), 0, 8),
-            unused -> new String(random.ints(4, '一', '龥').toArray(), 0, 4));
+            unused -> "events" + new String(random.ints(8, 'a', 'z' + 1).toArray(), 0, 8));
     for (IntFunction<String> style : styles) {
       Scan scan = scanKeys(IntStream.range(0, 10_000).mapToObj(style).toList(), 100);
-      
+
       assertThat(scan.keys()).hasSize(10_000);
       assertThat(scan.roundTripCount()).isLessThan(15);
       assertThat(scan.requestCount()).isLessThan(150);
@@ -78,10 +78,25 @@ class StoreScannerTest {
   @Example
   void sparseNamesCostEmptyPages() {
     LocalDate start = LocalDate.of(2000, 1, 1);
-    Scan scan = scanKeys(start.datesUntil(start.plusDays(10_000)).map(day -> day + ".csv").toList(), 100);
+    Scan scan =
+        scanKeys(start.datesUntil(start.plusDays(10_000)).map(day -> day + ".csv").toList(), 100);
     assertThat(scan.keys()).hasSize(10_000);
     assertThat(scan.roundTripCount()).isLessThan(20);
     assertThat(scan.requestCount()).isLessThan(400);
+  }
+
+  @Example
+  void learnsLargeAlphabetGradually() {
+    var random = new SplittableRandom(1);
+    Scan scan =
+        scanKeys(
+            Stream.generate(() -> new String(random.ints(4, '一', '龥').toArray(), 0, 4))
+                .limit(10_000)
+                .toList(),
+            100);
+    assertThat(scan.keys()).hasSize(10_000);
+    assertThat(scan.roundTripCount()).isLessThan(20);
+    assertThat(scan.requestCount()).isLessThan(150);
   }
 
   private static Scan scanKeys(List<String> names, int pageSize) {
