@@ -245,7 +245,8 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
-    return prefetcher.listPage(access.user().getTokenId(), request, next -> ObjectListings.listPage(client, next));
+    return prefetcher.listPage(
+        access.user().getTokenId(), request, next -> ObjectListings.listPage(client, next));
   }
 
   @Override

@@ -289,6 +289,16 @@ public final class ClientCostBench {
 
   private void measureWriters() throws Exception {
     createSizeClasses(2);
+    // Thousands of threads that load the same classes at once stall the JVM for minutes.
+    for (int callerCount : List.of(1, 16, 256)) {
+      ClosedLoop.runAll(
+          callerCount,
+          100 * callerCount,
+          (caller, index) -> {
+            createFile(index, options.resolvePath("warm-up-" + callerCount), index);
+            listDirectory(index, chooseDirectory(index % 2));
+          });
+    }
     runWriters(options.getDuration("warm-up-seconds"), /* prints= */ false);
     runWriters(options.getDuration("seconds"), /* prints= */ true);
   }
@@ -317,10 +327,7 @@ public final class ClientCostBench {
         new OpenLoop(writerCount, options.getInteger("create-rate"), duration)
             .run(
                 (caller, index) -> {
-                  var path = new Path(directory, FileNames.getName(index));
-                  try (OutputStream output = getFileSystem(caller).create(path, false)) {
-                    output.write(CONTENT);
-                  }
+                  createFile(caller, directory, index);
                   createCount.increment();
                 });
     double smallP99Millis = smallListings.get().getP99Millis(index -> true);
@@ -337,6 +344,13 @@ public final class ClientCostBench {
       printFigure("writers_create_p99_ms", creates.getP99Millis(index -> true));
       printFigure("writers_small_listing_p99_ms", smallP99Millis);
       printFigure("writers_hot_listing_p99_ms", hotP99Millis);
+    }
+  }
+
+  private void createFile(int caller, Path directory, int index) throws IOException {
+    var path = new Path(directory, FileNames.getName(index));
+    try (OutputStream output = getFileSystem(caller).create(path, false)) {
+      output.write(CONTENT);
     }
   }
 

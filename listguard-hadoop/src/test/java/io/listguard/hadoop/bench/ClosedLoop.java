@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -46,6 +47,7 @@ record ClosedLoop(int callerCount, Duration duration) {
   Result run(int maxCount, Operation operation) throws Exception {
     var nextIndex = new AtomicInteger();
     var startNanos = new AtomicLong();
+    var failed = new AtomicBoolean();
     // A CyclicBarrier wakes its threads one after another, which takes long on busy processors.
     var barrier = new Phaser(callerCount);
     long durationNanos = duration.toNanos();
@@ -57,9 +59,15 @@ record ClosedLoop(int callerCount, Duration duration) {
             barrier.arriveAndAwaitAdvance();
             startNanos.compareAndSet(0, System.nanoTime());
             int index;
-            while (System.nanoTime() - startNanos.get() < durationNanos
+            while (!failed.get()
+                && System.nanoTime() - startNanos.get() < durationNanos
                 && (index = nextIndex.getAndIncrement()) < maxCount) {
-              operation.execute(caller, index);
+              try {
+                operation.execute(caller, index);
+              } catch (Exception e) {
+                failed.set(true);
+                throw e;
+              }
             }
             return System.nanoTime() - startNanos.get();
           });
