@@ -1,4 +1,5 @@
 package io.listguard.server;
+import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
@@ -115,7 +116,7 @@ public final class IndexNode {
             createTransport(
                 scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
-            this::reportSequencerTerm,
+            this::reportSequencerTerm, this::findRows,
             this::isNodeDown,
             this::getRoundTripNanos);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
@@ -147,7 +148,9 @@ public final class IndexNode {
     return replicas.reportTerm(0);
   }
 
-  private long getRoundTripNanos(int nodeId) {
+  private Optional<ReplicaRows> findRows(int groupId) { return replicas.findRows(groupId); }
+
+private long getRoundTripNanos(int nodeId) {
     return replicas.getRoundTripNanos(nodeId);
   }
 

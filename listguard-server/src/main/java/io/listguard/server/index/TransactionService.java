@@ -1,4 +1,8 @@
 package io.listguard.server.index;
+import io.listguard.server.index.coordinator.ReadIndexClient;
+import io.listguard.server.index.proto.ReadIndexes;
+import io.listguard.server.index.proto.ReadIndexRequest;
+import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -77,8 +81,9 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
 
           @Override
           public Optional<TermReport> reportSequencerTerm() {
-            return peers.reportSequencerTerm();
-          }
+            return peers.reportSequencerTerm(); }
+
+@Override public Optional<ReplicaRows> findLocalRows(int partition) { return peers.findLocalRows(partition); }
 
           @Override
           public boolean isNodeDown(int nodeId) {
@@ -87,8 +92,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
         };
     batchPacer = new Pacer(scheduler, BUSY_BATCH_INTERVAL, BUSY_WRITES_PER_SECOND);
     sequencerClient = new SequencerClient(scheduler, config, transport);
-    timestamps = new TimestampSource(scheduler, sequencerClient);
-    partitionClient = new PartitionClient(scheduler, config, transport, timestamps);
+    var readIndexes = new ReadIndexClient(config, transport); timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes); partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
     var layouts = new LayoutCache(config.partitionCount());
     var committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index =
@@ -205,7 +209,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               + ", not "
               + request.getIncarnation());
     }
-    if (request.hasSequencer()) {
+    if (request.hasReadIndex()) { return CompletableFuture.completedFuture(getReadIndexes(request.getReadIndex())); } if (request.hasSequencer()) {
       Sequencer leader = sequencer.get();
       if (leader != null) {
         return leader.handle(request.getSequencer());
@@ -223,7 +227,11 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     throw new NotLeaderException();
   }
 
-  private static PeerResponse toResponse(Throwable wrapped) {
+  private PeerResponse getReadIndexes(ReadIndexRequest request) { var readIndexes = ReadIndexes.newBuilder();
+for (ReadIndexRequest.Partition partition : request.getPartitionsList()) { PartitionLeader leader = partitionLeaders.get(partition.getTerm().getPartition()); if (leader != null) { leader.getReadIndex(partition).ifPresent(readIndexes::addPartitions); } }
+return PeerResponse.newBuilder().setReadIndexes(readIndexes).build(); }
+
+private static PeerResponse toResponse(Throwable wrapped) {
     Throwable failure = Futures.unwrap(wrapped);
     var response = PeerResponse.newBuilder();
     if (failure instanceof ConflictException e) {

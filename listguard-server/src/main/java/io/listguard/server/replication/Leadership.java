@@ -1,4 +1,5 @@
 package io.listguard.server.replication;
+import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.storage.RowBatch;
@@ -29,7 +30,7 @@ public interface Leadership {
    * Returns the applied rows. A read is valid only if {@link #getEnd} is still incomplete after it;
    * otherwise it may have thrown or seen a later term's rows.
    */
-  RowReader getRows();
+  ReplicaRows getRows();
 
   /**
    * Appends {@code batch} in this term or not at all. Completes once a quorum has synced it and it

@@ -12,7 +12,7 @@ import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowBatchCodec;
-import io.listguard.server.storage.RowReader;
+import io.listguard.server.storage.ReplicaRows;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +26,7 @@ final class RaftLeadership implements Leadership {
 
   private final Replica replica;
   private final RaftNode node;
-  private final RowReader rows;
+  private final ReplicaRows rows;
   private final HostContext host;
   private final long term;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
@@ -61,7 +61,7 @@ final class RaftLeadership implements Leadership {
     }
   }
 
-  RaftLeadership(Replica replica, RaftNode node, RowReader rows, HostContext host, long term) {
+  RaftLeadership(Replica replica, RaftNode node, ReplicaRows rows, HostContext host, long term) {
     this.replica = replica;
     this.node = node;
     this.rows = rows;
@@ -85,7 +85,7 @@ final class RaftLeadership implements Leadership {
   }
 
   @Override
-  public RowReader getRows() {
+  public ReplicaRows getRows() {
     return rows;
   }
 

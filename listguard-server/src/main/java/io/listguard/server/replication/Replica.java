@@ -20,7 +20,7 @@ import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.DurableFiles;
-import io.listguard.server.storage.RowReader;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.RowStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -477,7 +477,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
     return rows.getFileBytes();
   }
 
-  RowReader getRows() {
+  ReplicaRows getRows() {
     return rows;
   }
 }

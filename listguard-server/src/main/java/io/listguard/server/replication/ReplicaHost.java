@@ -36,7 +36,7 @@ import io.listguard.server.replication.topology.Topologies;
 import io.listguard.server.replication.topology.TopologyPlanner;
 import io.listguard.server.replication.topology.TopologyStore;
 import io.listguard.server.storage.DurableFiles;
-import io.listguard.server.storage.RowReader;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -290,11 +290,9 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   /**
-   * Returns the rows of this node's replica of a group, if it has one. They are the result of some
-   * prefix of the committed log, and a read fails with an {@link IllegalStateException} while they
-   * are closed.
+   * Returns the rows of this node's replica of a group, if it has one.
    */
-  public Optional<RowReader> findRows(int groupId) {
+  public Optional<ReplicaRows> findRows(int groupId) {
     return Optional.ofNullable(replicas.get(groupId)).map(Replica::getRows);
   }
 

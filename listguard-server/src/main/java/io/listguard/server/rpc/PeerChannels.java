@@ -1,4 +1,6 @@
 package io.listguard.server.rpc;
+import java.util.function.IntFunction;
+import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
@@ -56,7 +58,7 @@ public final class PeerChannels implements PeerTransport {
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
-  private final IntPredicate failureDetector;
+  private final IntFunction<Optional<ReplicaRows>> rowsByGroupId; private final IntPredicate failureDetector;
   private final IntToLongFunction roundTripNanos;
 
   public PeerChannels(
@@ -65,14 +67,14 @@ public final class PeerChannels implements PeerTransport {
       NettyTransport transport,
       Supplier<Map<Integer, HostAndPort>> addresses,
       Supplier<Optional<TermReport>> sequencerTerm,
-      IntPredicate failureDetector,
+      IntFunction<Optional<ReplicaRows>> rowsByGroupId, IntPredicate failureDetector,
       IntToLongFunction roundTripNanos) {
     this.scheduler = scheduler;
     this.sendLoops = sendLoops;
     this.roundTripNanos = roundTripNanos;
     this.transport = transport;
     this.addresses = addresses;
-    this.sequencerTerm = sequencerTerm;
+    this.sequencerTerm = sequencerTerm; this.rowsByGroupId = rowsByGroupId;
     this.failureDetector = failureDetector;
   }
 
@@ -94,8 +96,9 @@ public final class PeerChannels implements PeerTransport {
 
   @Override
   public Optional<TermReport> reportSequencerTerm() {
-    return sequencerTerm.get();
-  }
+    return sequencerTerm.get(); }
+
+@Override public Optional<ReplicaRows> findLocalRows(int partition) { return rowsByGroupId.apply(partition + 1); }
 
   /** On a congested network, small reads and writes share a few packets per round trip. */
   @Override

@@ -32,7 +32,7 @@ import org.rocksdb.WriteBatch;
  * <p>Invariant: the rows are the result of the log up to {@link #getAppliedIndex}, also after a
  * crash and in a checkpoint, because that index is written atomically with each batch.
  */
-public final class RowStore implements RowReader, AutoCloseable {
+public final class RowStore implements ReplicaRows, AutoCloseable {
   private static final byte[] APPLIED_INDEX_KEY = {};
   private static final byte[] FIRST_ROW_KEY = {0};
 
@@ -69,7 +69,7 @@ public final class RowStore implements RowReader, AutoCloseable {
     }
   }
 
-  public long getAppliedIndex() {
+  @Override public long getAppliedIndex() {
     return appliedIndex;
   }
 

@@ -1,4 +1,5 @@
 package io.listguard.server.testing;
+import io.listguard.server.storage.ReplicaRows;
 
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.Table;
@@ -12,11 +13,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in a sorted map. */
-public final class MemoryRows implements RowReader {
+public final class MemoryRows implements ReplicaRows {
   private final NavigableMap<ByteString, ByteString> rows =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
-  public void apply(RowBatch batch) {
+  private long appliedIndex;
+
+@Override public long getAppliedIndex() { return appliedIndex; }
+
+public void apply(RowBatch batch) { appliedIndex += batch.getWrites().isEmpty() ? 0 : 1;
     for (RowBatch.Write write : batch.getWrites()) {
       if (write instanceof RowBatch.Put put) {
         rows.put(put.key(), put.value());
@@ -30,7 +35,7 @@ public final class MemoryRows implements RowReader {
 
   MemoryRows copy() {
     var copy = new MemoryRows();
-    copy.rows.putAll(rows);
+    copy.rows.putAll(rows); copy.appliedIndex = appliedIndex;
     return copy;
   }
 

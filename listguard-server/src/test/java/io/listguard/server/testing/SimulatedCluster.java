@@ -1,4 +1,7 @@
 package io.listguard.server.testing;
+import io.listguard.server.index.proto.PeerResponse;
+import java.util.Optional;
+import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
@@ -113,16 +116,16 @@ public final class SimulatedCluster<S> {
       process.inheritIsolation(getNode(nodeId).process());
     }
     PeerTransport peers =
-        (peerId, request, timeout) ->
-            sendRequest(
-                process,
+        new PeerTransport() { /** Node 0 has no replica of partition 0 to read. */
+@Override public Optional<ReplicaRows> findLocalRows(int partition) { return nodeId == 0 && partition == 0 ? Optional.empty() : Optional.of(groups.get(partition + 1).getFollowerRows()); }
+
+@Override public CompletableFuture<PeerResponse> call(int peerId, PeerRequest request, Duration timeout) { return sendRequest( process,
                 peerId,
                 process.isIsolated() || isIsolated(peerId),
                 timeout,
                 peer -> {
                   shardScanCount += request.getPartition().getReadShard().hasScan() ? 1 : 0;
-                  return peer.transactions().handle(requestFilter.apply(request));
-                });
+                  return peer.transactions().handle(requestFilter.apply(request)); }); } };
     nodes.put(nodeId, nodeFactory.startNode(nodeId, process, peers));
   }
 

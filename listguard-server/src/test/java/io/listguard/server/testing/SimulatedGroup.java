@@ -1,4 +1,5 @@
 package io.listguard.server.testing;
+import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.common.Periodic;
@@ -22,7 +23,7 @@ public final class SimulatedGroup {
   private final int groupId;
   private final Supplier<Duration> latency;
   private final MemoryRows committedRows = new MemoryRows();
-  private final List<Term> terms = new ArrayList<>();
+  private final LaggingRows followerRows; private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
   private long termNumber;
   private boolean sendingSnapshot;
@@ -32,7 +33,7 @@ public final class SimulatedGroup {
   SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
     this.world = world;
     this.groupId = groupId;
-    this.latency = latency;
+    this.latency = latency; this.followerRows = new LaggingRows(groupId);
   }
 
   /** {@code listener} gets each committed batch just before it is applied to the committed rows. */
@@ -56,7 +57,9 @@ public final class SimulatedGroup {
     return committedRows;
   }
 
-  @Nullable SimulatedProcess getLeader() {
+  ReplicaRows getFollowerRows() { return followerRows; }
+
+@Nullable SimulatedProcess getLeader() {
     return current == null || current.end.isDone() ? null : current.process;
   }
 
@@ -109,7 +112,7 @@ public final class SimulatedGroup {
             }
             if (committed) {
               commitListeners.forEach(listener -> listener.accept(batch));
-              committedRows.apply(batch);
+              committedRows.apply(batch); if (groupId > 0) { followerRows.addBatch(batch); }
             }
             process.schedule(
                 latency.get(),
@@ -164,7 +167,7 @@ public final class SimulatedGroup {
     }
 
     @Override
-    public RowReader getRows() {
+    public ReplicaRows getRows() {
       return rows;
     }
 

@@ -1,4 +1,7 @@
 package io.listguard.verification.simulation;
+import io.listguard.server.index.proto.PeerResponse;
+import java.util.Optional;
+import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
@@ -119,11 +122,9 @@ final class Deployment {
         new IndexServices(
             settings.with(NodeSettings.NODE_ID, String.valueOf(nodeId)),
             process,
-            (peerId, request, timeout) ->
-                gates.sendRequest(
-                    process,
-                    describeRequest(request),
-                    () -> peers.call(findReceiver(peerId, request), request, timeout)),
+            new PeerTransport() { @Override public Optional<ReplicaRows> findLocalRows(int partition) { return peers.findLocalRows(partition); }
+
+@Override public CompletableFuture<PeerResponse> call(int peerId, PeerRequest request, Duration timeout) { return gates.sendRequest( process, describeRequest(request), () -> peers.call(findReceiver(peerId, request), request, timeout)); } },
             () -> SimulatedCluster.NODE_IDS,
             connectStore(process),
             metrics);
@@ -140,7 +141,7 @@ final class Deployment {
   }
 
   private int findReceiver(int peerId, PeerRequest request) {
-    return request.hasPartition() ? partitionRoute.applyAsInt(peerId) : peerId;
+    return request.hasSequencer() ? peerId : partitionRoute.applyAsInt(peerId);
   }
 
   private static Message describeRequest(PeerRequest request) {

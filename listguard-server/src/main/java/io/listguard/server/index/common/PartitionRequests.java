@@ -1,4 +1,5 @@
 package io.listguard.server.index.common;
+import io.listguard.server.index.proto.ShardQuery;
 
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.RowQueries;
@@ -26,6 +27,7 @@ public final class PartitionRequests {
       RowQueries queries = request.getReadRows();
       return queries.getQueriesCount() != 1 || !queries.getQueries(0).getEndKey().isEmpty();
     }
-    return request.getReadShard().hasScan() || request.getReadShard().getGet().getNamesCount() > 2;
-  }
+    return readsManyRows(request.getReadShard()); }
+
+public static boolean readsManyRows(ShardQuery query) { return query.hasScan() || query.getGet().getNamesCount() > 2; }
 }

@@ -1,4 +1,5 @@
 package io.listguard.server.index.common;
+import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.protocol.RequestException;
 import io.listguard.server.index.TransactionService;
@@ -23,7 +24,10 @@ public interface PeerTransport {
     return false;
   }
 
-  /** Returns the current term of this node's replica of the sequencer, if it has a running one. */
+  /** Returns the rows of this node's replica of {@code partition}, if it has one. */
+default Optional<ReplicaRows> findLocalRows(int partition) { return Optional.empty(); }
+
+/** Returns the current term of this node's replica of the sequencer, if it has a running one. */
   default Optional<TermReport> reportSequencerTerm() {
     return Optional.empty();
   }

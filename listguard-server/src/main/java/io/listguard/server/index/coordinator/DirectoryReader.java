@@ -222,13 +222,10 @@ public final class DirectoryReader {
             planner.apply(layout),
             call -> {
               var query = call.query().setDirectoryId(directoryId).setEpoch(layout.epoch());
-              return partitions.read(
-                  call.partition(), timestamp, PartitionRequest.newBuilder().setReadShard(query));
+              return partitions.readShard(call.partition(), query.build(), timestamp);
             })
         .thenCompose(
-            responses -> {
-              for (PeerResponse response : responses) {
-                ShardHeader header = response.getShard().getHeader();
+            results -> { for (ShardResult result : results) { ShardHeader header = result.getHeader();
                 if (ShardRows.getEpoch(header, timestamp) != layout.epoch()) {
                   // Shards disagree for longer only while the headers of a dropped directory
                   // expire.
@@ -241,7 +238,7 @@ public final class DirectoryReader {
                   return read(directoryId, timestamp, correctionCount + 1, planner);
                 }
               }
-              List<ShardResult> results = Lists.transform(responses, PeerResponse::getShard);
+              
               return results.stream().mapToInt(ShardResult::getSlotsCount).sum() <= MAX_INLINE_SLOTS
                   ? CompletableFuture.completedFuture(combine(directoryId, timestamp, results))
                   : CompletableFuture.supplyAsync(

@@ -73,7 +73,10 @@ public final class Index {
     return timestamps.takeTimestamp();
   }
 
-  /** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
+  /** As {@link #takeTimestamp}. On a busy node, small reads of unchanged directories then need no message. */
+public CompletableFuture<Long> takeReadTimestamp() { return timestamps.takeReadTimestamp(); }
+
+/** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
   public long getLatestTimestamp() {
     return timestamps.getLatestTimestamp();
   }

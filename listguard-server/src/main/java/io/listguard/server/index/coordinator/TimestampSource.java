@@ -1,4 +1,7 @@
 package io.listguard.server.index.coordinator;
+import io.listguard.server.index.common.Periodic;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Function;
 
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -29,33 +32,42 @@ public final class TimestampSource {
   /** A round with this many callers is not paced, since its cost per caller is already small. */
   private static final int FULL_ROUND_SIZE = 64;
 
-  private final Scheduler scheduler;
+  /** The callers of one timestamp. {@code readers} also wait for the read indexes. */
+private record Round(List<Waiter<Long>> readers, List<Waiter<Long>> others) { Round() { this(new ArrayList<>(), new ArrayList<>()); }
+
+int getSize() { return readers.size() + others.size(); } }
+
+private final Scheduler scheduler;
   private final Pacer pacer;
-  private final SequencerClient sequencer;
+  private final SequencerClient sequencer; private final ReadIndexClient readIndexes;
   private final InvalidationLog moves = new InvalidationLog();
   private final Map<Integer, PartitionTerm> terms = new ConcurrentHashMap<>();
 
-  private List<Waiter<Long>> waiters = new ArrayList<>();
+  private Round nextRound = new Round();
   private boolean requesting;
   private volatile int lastRoundSize;
   private volatile long latestTimestamp;
   private volatile long horizon;
 
-  public TimestampSource(Scheduler scheduler, SequencerClient sequencer) {
+  public TimestampSource(Scheduler scheduler, SequencerClient sequencer, ReadIndexClient readIndexes) {
     this.scheduler = scheduler;
     this.pacer = new Pacer(scheduler, BUSY_ROUND_INTERVAL, BUSY_CALLS_PER_SECOND);
-    this.sequencer = sequencer;
+    this.sequencer = sequencer; this.readIndexes = readIndexes;
   }
 
-  public CompletableFuture<Long> takeTimestamp() {
+  public CompletableFuture<Long> takeTimestamp() { return joinRound(Round::others); }
+
+CompletableFuture<Long> takeReadTimestamp() { return joinRound(Round::readers); }
+
+private CompletableFuture<Long> joinRound(Function<Round, List<Waiter<Long>>> getWaiters) {
     Waiter<Long> waiter = Waiter.createForCaller(scheduler);
     int waiterCount;
     synchronized (this) {
-      waiters.add(waiter);
+      getWaiters.apply(nextRound).add(waiter);
       if (requesting) {
         return waiter.result();
       }
-      waiterCount = waiters.size();
+      waiterCount = nextRound.getSize();
     }
     if (waiterCount == 1 && lastRoundSize == 1 && !pacer.isBusy()) {
       scheduler.getSingleRequestExecutor(0).execute(this::startRound);
@@ -74,33 +86,33 @@ public final class TimestampSource {
   }
 
   private void startRound() {
-    List<Waiter<Long>> round;
-    synchronized (this) {
-      if (requesting || waiters.isEmpty()) {
+    Round round; synchronized (this) {
+      if (requesting || nextRound.getSize() == 0) {
         return;
       }
       requesting = true;
-      round = waiters;
-      waiters = new ArrayList<>();
+      round = nextRound; nextRound = new Round();
     }
-    pacer.recordOperations(round.size());
-    lastRoundSize = round.size();
+    pacer.recordOperations(round.getSize());
+    lastRoundSize = round.getSize();
     Futures.addCallback(
         sequencer.requestTimestamp(latestTimestamp),
         grant -> {
           applyGrant(grant);
-          Long timestamp = grant.getTimestamp();
-          endRound(round, result -> result.complete(timestamp));
-        },
-        failure -> endRound(round, result -> result.completeExceptionally(failure)));
-  }
+          completeRound(round, grant.getTimestamp()); endRound(); }, failure -> { for (var waiters : List.of(round.others(), round.readers())) { Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(failure)); } endRound(); }); }
 
-  private void endRound(List<Waiter<Long>> round, Consumer<CompletableFuture<Long>> completer) {
-    Waiter.completeAll(round, (result, index) -> completer.accept(result));
+private void completeRound(Round round, long timestamp) {
+ObjIntConsumer<CompletableFuture<Long>> completer = (result, index) -> result.complete(timestamp);
+Waiter.completeAll(round.others(), completer);
+// A lone reader shares no message.
+if (round.readers().size() <= 1) { Waiter.completeAll(round.readers(), completer); return; }
+Periodic.ignoreResult(readIndexes.requestReadIndexes(terms.values(), timestamp, round.readers().size()).whenComplete((unused, failure) -> Waiter.completeAll(round.readers(), completer))); }
+
+private void endRound() {
     int waiterCount;
     synchronized (this) {
       requesting = false;
-      waiterCount = waiters.size();
+      waiterCount = nextRound.getSize();
     }
     if (waiterCount > 0) {
       scheduleRound(waiterCount);

@@ -1,4 +1,5 @@
 package io.listguard.server.index.format;
+import com.google.protobuf.Int64Value;
 
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.proto.ShardHeader;
@@ -13,7 +14,11 @@ public final class ShardRows {
   /** History is grouped in buckets of 34 s, so that one range delete expires it. */
   private static final int HISTORY_BUCKET_BITS = 35;
 
-  private ShardRows() {}
+  public static final ByteString HORIZON_KEY = Table.HORIZON.newKey().build();
+
+private ShardRows() {}
+
+public static long readHorizon(RowReader rows) { return Rows.parse(Int64Value.parser(), rows.get(HORIZON_KEY)).getValue(); }
 
   public static ByteString getHeaderKey(long directoryId) {
     return Table.SHARD_HEADER.newKey().add(directoryId).build();

@@ -152,7 +152,9 @@ final class LockTable {
                     .anyMatch(name -> filter.test(shard.getKey(), name)));
   }
 
-  synchronized boolean isDeferrable(TransactionId id) {
+  synchronized List<Long> listLockedDirectoryIds() { return List.copyOf(shards.keySet()); }
+
+synchronized boolean isDeferrable(TransactionId id) {
     PreparedTransaction transaction = transactions.get(id);
     return transaction != null && transaction.deferrable;
   }

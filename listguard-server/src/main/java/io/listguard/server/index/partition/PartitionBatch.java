@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands of one partition log entry, in order, and collects their writes. */
 final class PartitionBatch {
-  private static final ByteString HORIZON_KEY = Table.HORIZON.newKey().build();
+  
 
   private static final int MIN_RANGE_CHECK_SLOT_COUNT = 64;
 
@@ -69,9 +69,7 @@ final class PartitionBatch {
     this.timestamp = timestamp;
   }
 
-  static long readHorizon(RowReader rows) {
-    return Rows.parse(Int64Value.parser(), rows.get(HORIZON_KEY)).getValue();
-  }
+  
 
   static ByteString getPreparedKey(TransactionId id, int chunkIndex) {
     return Table.PREPARED
@@ -117,7 +115,7 @@ final class PartitionBatch {
 
   /** Deletes the history, logged results and dropped headers below {@code newHorizon}. */
   void expireBefore(long newHorizon) {
-    rows.put(HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
+    rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
     rows.deleteBelow(Table.HISTORY, ShardRows.getHistoryBucket(newHorizon));
     rows.deleteBelow(Table.REQUEST, newHorizon);
     rows.scan(

@@ -1,4 +1,7 @@
 package io.listguard.server.index.partition;
+import java.util.Optional;
+import io.listguard.server.index.proto.ReadIndexRequest;
+import io.listguard.server.index.proto.ReadIndex;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -121,7 +124,7 @@ public final class PartitionLeader {
   }
 
   public CompletableFuture<PeerResponse> handle(PartitionRequest request) {
-    if (!registered || request.getTerm() > term.getTerm()) {
+    if (!servesTerm(request.getTerm())) {
       throw new NotLeaderException();
     }
     long timestamp = request.getReadTimestamp();
@@ -152,7 +155,17 @@ public final class PartitionLeader {
     };
   }
 
-  private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
+  private boolean servesTerm(long requestTerm) { return registered && requestTerm <= term.getTerm(); }
+
+/** Reports what a read that arrived now would wait for, and what it would then see. */
+public Optional<ReadIndex> getReadIndex(ReadIndexRequest.Partition request) {
+if (!servesTerm(request.getTerm().getTerm())) { return Optional.empty(); }
+var readIndex = ReadIndex.newBuilder().setPartition(term.getPartition()).addAllPendingDirectoryIds(locks.listLockedDirectoryIds());
+writer.exportBatches(request.getKnownIndex(), readIndex);
+return leadership.getEnd().isDone() ? Optional.empty() : Optional.of(readIndex.build());
+}
+
+private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
     if (!reserve.getRenewal()) {
       writer.submitDeferredResolves(/* background= */ false);
     }

@@ -1,4 +1,6 @@
 package io.listguard.server.index.partition;
+import io.listguard.server.index.format.ShardRows;
+import io.listguard.server.index.proto.ReadIndex;
 
 import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
@@ -53,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionWriter {
   private static final class BatchInFlight {
-    final Set<Long> writtenDirectories = new HashSet<>();
+    final Set<Long> directoryIds = new HashSet<>();
     final Set<Long> resolvedDirectories = new HashSet<>();
     final CompletableFuture<Void> done = new CompletableFuture<>();
     volatile long timestamp;
@@ -75,7 +77,7 @@ final class PartitionWriter {
 
   private final Pacer pacer;
   private final Executor executor;
-  private final HeaderCache rows;
+  private final HeaderCache rows; private final RecentBatches recentBatches;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
   private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
@@ -111,7 +113,7 @@ final class PartitionWriter {
     this.locks = locks;
     this.reservations = reservations;
     this.splitter = splitter;
-    this.horizon = PartitionBatch.readHorizon(leadership.getRows());
+    this.horizon = ShardRows.readHorizon(leadership.getRows()); this.recentBatches = new RecentBatches(leadership.getRows().getAppliedIndex());
   }
 
   RowReader getRows() {
@@ -229,13 +231,16 @@ final class PartitionWriter {
     BatchInFlight batch = batchInFlight;
     if (batch != null
         && (batch.resolvedDirectories.contains(directoryId)
-            || (batch.writtenDirectories.contains(directoryId) && batch.timestamp <= timestamp))) {
+            || (batch.directoryIds.contains(directoryId) && batch.timestamp <= timestamp))) {
       return batch.done;
     }
     return DONE;
   }
 
-  private synchronized CompletableFuture<PeerResponse> submit(
+  /** Reads the batch in flight first, because a batch is recorded before it ends. */
+void exportBatches(long knownIndex, ReadIndex.Builder readIndex) { BatchInFlight batch = batchInFlight; if (batch != null) { readIndex.addAllPendingDirectoryIds(batch.directoryIds); } recentBatches.exportBatches(knownIndex, readIndex); }
+
+private synchronized CompletableFuture<PeerResponse> submit(
       PartitionCommand.Kind kind,
       Update update,
       boolean background,
@@ -284,8 +289,7 @@ final class PartitionWriter {
       needsTimestamp |= isWrite;
       if (isWrite || command.kind() == PartitionCommand.Kind.RELEASE) {
         for (ShardUpdate shard : command.update().getShardsList()) {
-          (isWrite ? batch.writtenDirectories : batch.resolvedDirectories)
-              .add(shard.getDirectoryId());
+          batch.directoryIds.add(shard.getDirectoryId()); if (!isWrite) { batch.resolvedDirectories.add(shard.getDirectoryId()); }
         }
       }
     }
@@ -375,7 +379,7 @@ final class PartitionWriter {
   }
 
   private void finishBatch(BatchInFlight batch) {
-    batchInFlight = null;
+    recentBatches.addBatch(leadership.getRows().getAppliedIndex(), batch.directoryIds); batchInFlight = null;
     batch.done.complete(null);
     synchronized (this) {
       running = false;

@@ -1,4 +1,5 @@
 package io.listguard.server.index.sequencer;
+import io.listguard.server.index.format.DirectoryIds;
 
 import com.google.common.collect.Lists;
 import io.listguard.server.index.proto.DirectoryMove;
@@ -32,11 +33,11 @@ public final class InvalidationLog {
 
   synchronized void add(DirectoryMove move) {
     moves.addLast(move);
-    lastMoveTimestamps.put(toKey(move.getDirectoryId()), move.getTimestamp());
+    lastMoveTimestamps.put(DirectoryIds.toHashKey(move.getDirectoryId()), move.getTimestamp());
     if (moves.size() > CAPACITY) {
       DirectoryMove oldest = moves.removeFirst();
       raiseFloor(oldest.getTimestamp());
-      lastMoveTimestamps.remove(toKey(oldest.getDirectoryId()), oldest.getTimestamp());
+      lastMoveTimestamps.remove(DirectoryIds.toHashKey(oldest.getDirectoryId()), oldest.getTimestamp());
     }
   }
 
@@ -63,13 +64,9 @@ public final class InvalidationLog {
 
   public boolean isUnmoved(long directoryId, long since) {
     // The floor is read last because it is raised before a move is forgotten.
-    return lastMoveTimestamps.getOrDefault(toKey(directoryId), 0L) <= since && floor <= since;
+    return lastMoveTimestamps.getOrDefault(DirectoryIds.toHashKey(directoryId), 0L) <= since && floor <= since;
   }
 
-  /** The low bits of ids take few values, so the ids themselves would collide in the map. */
-  private static long toKey(long directoryId) {
-    return directoryId ^ (directoryId >>> 11);
-  }
 
   public boolean passes(List<PathCheck> checks) {
     for (PathCheck check : checks) {
