@@ -50,8 +50,10 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   /** Bounds how long an idle node takes to learn of a new partition leader. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration BUSY_BATCH_INTERVAL = Duration.ofMillis(16);
-  private static final int BUSY_WRITES_PER_SECOND = 1500;
+  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(Long.getLong("x.batch", 32));
+
+/** With this many writes on a node, the fixed cost of its batches is small. */
+private static final int FULL_BATCH_WRITE_COUNT = 512;
 
   private final Scheduler scheduler;
   private final Pacer batchPacer;
@@ -90,7 +92,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
             return peers.isNodeDown(nodeId);
           }
         };
-    batchPacer = new Pacer(scheduler, BUSY_BATCH_INTERVAL, BUSY_WRITES_PER_SECOND);
+    batchPacer = new Pacer(scheduler, MAX_BATCH_DELAY, FULL_BATCH_WRITE_COUNT);
     sequencerClient = new SequencerClient(scheduler, config, transport);
     var readIndexes = new ReadIndexClient(config, transport); timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes); partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
     var layouts = new LayoutCache(config.partitionCount());

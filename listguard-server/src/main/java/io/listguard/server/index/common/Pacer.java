@@ -7,63 +7,100 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Starts batches at once on a quiet node, and together at a fixed interval on a busy one. Unpaced
- * batches shrink until their fixed cost has used all spare CPU (journal/011-threads-and-pacing.md).
+ * Delays batches while callers keep arriving, and then starts them together. Unpaced batches shrink
+ * until their fixed cost has used all spare CPU (journal/254-pacing-rule.md).
+ *
+ * <p>Batches start when no caller has arrived for an idle timeout, which grows with the number of
+ * concurrent callers and is zero for a few. They start at the latest with {@code fullCallerCount}
+ * callers, or at the next multiple of {@code maxDelay}.
  */
 public final class Pacer {
-  private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int UNPACED_CALLER_COUNT = 3;
+  private static final long IDLE_NANOS_PER_CALLER = 100_000;
+  private static final long MAX_IDLE_NANOS = Long.getLong("x.idle", 3000) * 1000;
 
   private final Scheduler scheduler;
-  private final long intervalNanos;
-  private final int busyOperationsPerSecond;
-  private List<Runnable> dueTasks = new ArrayList<>();
-  private long windowStartNanos;
-  private long windowOperationCount;
-  private boolean busy;
+  private final long maxDelayNanos;
+  private final int fullCallerCount;
 
-  public Pacer(Scheduler scheduler, Duration interval, int busyOperationsPerSecond) {
+  private List<Runnable> delayedBatches = new ArrayList<>();
+  private long startCount;
+  private long lastArrivalNanos;
+  private int newCallerCount;
+  private int activeCallerCount;
+  private int activeCallerCountAtLastStart;
+
+  public Pacer(Scheduler scheduler, Duration maxDelay, int fullCallerCount) {
     this.scheduler = scheduler;
-    this.intervalNanos = interval.toNanos();
-    this.busyOperationsPerSecond = busyOperationsPerSecond;
-    this.windowStartNanos = scheduler.nanoTime();
+    this.maxDelayNanos = maxDelay.toNanos();
+    this.fullCallerCount = fullCallerCount; this.lastArrivalNanos = scheduler.nanoTime();
   }
 
-  public synchronized void recordOperations(int count) {
-    windowOperationCount += count;
-    long elapsedNanos = scheduler.nanoTime() - windowStartNanos;
-    if (elapsedNanos >= WINDOW_NANOS) {
-      busy =
-          intervalNanos > 0 && windowOperationCount * 1e9 / elapsedNanos >= busyOperationsPerSecond;
-      windowStartNanos += elapsedNanos;
-      windowOperationCount = 0;
+  public void recordArrival() {
+    List<Runnable> batches;
+    synchronized (this) {
+      lastArrivalNanos = scheduler.nanoTime();
+      activeCallerCount++;
+      if (++newCallerCount < fullCallerCount || delayedBatches.isEmpty()) {
+        return;
+      }
+      batches = takeBatches();
     }
+    batches.forEach(Runnable::run);
+  }
+
+  public synchronized void recordCompletions(int callerCount) {
+    activeCallerCount -= callerCount;
   }
 
   public synchronized boolean isBusy() {
-    return busy;
+    return getIdleTimeoutNanos() > 0;
+  }
+
+  private long getIdleTimeoutNanos() {
+    int callerCount = Math.max(activeCallerCount, activeCallerCountAtLastStart);
+    return Math.min(MAX_IDLE_NANOS, (callerCount - UNPACED_CALLER_COUNT) * IDLE_NANOS_PER_CALLER);
   }
 
   public void scheduleBatch(Executor executor, Runnable batch) {
-    if (!deferTask(() -> executor.execute(batch))) {
-      executor.execute(batch);
-    }
-  }
-
-  private synchronized boolean deferTask(Runnable task) {
-    if (busy) {
-      if (dueTasks.isEmpty()) {
-        long delayNanos = intervalNanos - Math.floorMod(scheduler.nanoTime(), intervalNanos);
-        scheduler.scheduleSignal(
-            Duration.ofNanos(delayNanos), () -> takeDueTasks().forEach(Runnable::run));
+    long expectedStartCount;
+    synchronized (this) {
+      delayedBatches.add(() -> executor.execute(batch));
+      if (delayedBatches.size() > 1) {
+        return;
       }
-      dueTasks.add(task);
+      expectedStartCount = startCount;
     }
-    return busy;
+    long nowNanos = scheduler.nanoTime();
+    startWhenDue(
+        expectedStartCount, nowNanos + maxDelayNanos - Math.floorMod(nowNanos, maxDelayNanos));
   }
 
-  private synchronized List<Runnable> takeDueTasks() {
-    List<Runnable> tasks = dueTasks;
-    dueTasks = new ArrayList<>();
-    return tasks;
+  private void startWhenDue(long expectedStartCount, long deadlineNanos) {
+    List<Runnable> batches;
+    synchronized (this) {
+      if (startCount != expectedStartCount) {
+        return;
+      }
+      long nowNanos = scheduler.nanoTime();
+      long delayNanos =
+          Math.min(deadlineNanos - nowNanos, lastArrivalNanos + getIdleTimeoutNanos() - nowNanos);
+      if (delayNanos > 0 && newCallerCount < fullCallerCount) {
+        scheduler.scheduleSignal(
+            Duration.ofNanos(delayNanos), () -> startWhenDue(expectedStartCount, deadlineNanos));
+        return;
+      }
+      batches = takeBatches();
+    }
+    batches.forEach(Runnable::run);
+  }
+
+  private List<Runnable> takeBatches() {
+    List<Runnable> batches = delayedBatches;
+    delayedBatches = new ArrayList<>();
+    startCount++;
+    newCallerCount = 0;
+    activeCallerCountAtLastStart = activeCallerCount;
+    return batches;
   }
 }

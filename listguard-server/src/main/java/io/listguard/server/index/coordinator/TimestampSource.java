@@ -26,11 +26,10 @@ import org.jspecify.annotations.Nullable;
  * moves and the term registry are complete up to a timestamp before any caller sees it.
  */
 public final class TimestampSource {
-  private static final Duration BUSY_ROUND_INTERVAL = Duration.ofMillis(2);
-  private static final int BUSY_CALLS_PER_SECOND = 6000;
+  private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(Long.getLong("x.round", 2));
 
   /** A round with this many callers is not paced, since its cost per caller is already small. */
-  private static final int FULL_ROUND_SIZE = 64;
+  private static final int FULL_ROUND_SIZE = Integer.getInteger("x.full", 64);
 
   /** The callers of one timestamp. {@code readers} also wait for the read indexes. */
 private record Round(List<Waiter<Long>> readers, List<Waiter<Long>> others) { Round() { this(new ArrayList<>(), new ArrayList<>()); }
@@ -51,7 +50,7 @@ private final Scheduler scheduler;
 
   public TimestampSource(Scheduler scheduler, SequencerClient sequencer, ReadIndexClient readIndexes) {
     this.scheduler = scheduler;
-    this.pacer = new Pacer(scheduler, BUSY_ROUND_INTERVAL, BUSY_CALLS_PER_SECOND);
+    this.pacer = new Pacer(scheduler, MAX_ROUND_DELAY, FULL_ROUND_SIZE);
     this.sequencer = sequencer; this.readIndexes = readIndexes;
   }
 
@@ -60,29 +59,14 @@ private final Scheduler scheduler;
 CompletableFuture<Long> takeReadTimestamp() { return joinRound(Round::readers); }
 
 private CompletableFuture<Long> joinRound(Function<Round, List<Waiter<Long>>> getWaiters) {
-    Waiter<Long> waiter = Waiter.createForCaller(scheduler);
-    int waiterCount;
-    synchronized (this) {
-      getWaiters.apply(nextRound).add(waiter);
-      if (requesting) {
-        return waiter.result();
-      }
-      waiterCount = nextRound.getSize();
-    }
-    if (waiterCount == 1 && lastRoundSize == 1 && !pacer.isBusy()) {
+    Waiter<Long> waiter = Waiter.createForCaller(scheduler); pacer.recordArrival(); synchronized (this) { getWaiters.apply(nextRound).add(waiter); if (requesting || nextRound.getSize() > 1) { return waiter.result(); } } if (lastRoundSize == 1 && !pacer.isBusy()) {
       scheduler.getSingleRequestExecutor(0).execute(this::startRound);
-    } else if (waiterCount == 1 || waiterCount == FULL_ROUND_SIZE) {
-      scheduleRound(waiterCount);
+    } else { scheduleRound();
     }
     return waiter.result();
   }
 
-  private void scheduleRound(int waiterCount) {
-    if (waiterCount >= FULL_ROUND_SIZE) {
-      scheduler.getGroupExecutor(0).execute(this::startRound);
-    } else {
-      pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
-    }
+  private void scheduleRound() { pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
   }
 
   private void startRound() {
@@ -93,13 +77,13 @@ private CompletableFuture<Long> joinRound(Function<Round, List<Waiter<Long>>> ge
       requesting = true;
       round = nextRound; nextRound = new Round();
     }
-    pacer.recordOperations(round.getSize());
+    
     lastRoundSize = round.getSize();
     Futures.addCallback(
         sequencer.requestTimestamp(latestTimestamp),
         grant -> {
           applyGrant(grant);
-          completeRound(round, grant.getTimestamp()); endRound(); }, failure -> { for (var waiters : List.of(round.others(), round.readers())) { Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(failure)); } endRound(); }); }
+          completeRound(round, grant.getTimestamp()); endRound(round); }, failure -> { for (var waiters : List.of(round.others(), round.readers())) { Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(failure)); } endRound(round); }); }
 
 private void completeRound(Round round, long timestamp) {
 ObjIntConsumer<CompletableFuture<Long>> completer = (result, index) -> result.complete(timestamp);
@@ -108,14 +92,14 @@ Waiter.completeAll(round.others(), completer);
 if (round.readers().size() <= 1) { Waiter.completeAll(round.readers(), completer); return; }
 Periodic.ignoreResult(readIndexes.requestReadIndexes(terms.values(), timestamp, round.readers().size()).whenComplete((unused, failure) -> Waiter.completeAll(round.readers(), completer))); }
 
-private void endRound() {
+private void endRound(Round round) { pacer.recordCompletions(round.getSize());
     int waiterCount;
     synchronized (this) {
       requesting = false;
       waiterCount = nextRound.getSize();
     }
     if (waiterCount > 0) {
-      scheduleRound(waiterCount);
+      scheduleRound();
     }
   }
 

@@ -246,7 +246,7 @@ private synchronized CompletableFuture<PeerResponse> submit(
       boolean background,
       Consumer<PartitionBatch> action) {
     var command = new PartitionCommand(kind, update, action, Waiter.createForCaller(scheduler));
-    queue.add(command, background);
+    queue.add(command, background); if (!background && kind != PartitionCommand.Kind.RELEASE) { pacer.recordArrival(); Futures.addCallback(command.waiter().result(), response -> pacer.recordCompletions(1), failure -> pacer.recordCompletions(1)); }
     boolean startsBypass = !bypassesPacing && !background && kind != PartitionCommand.Kind.WRITE;
     bypassesPacing |= startsBypass;
     if (!running && (!scheduled || startsBypass)) {
@@ -281,7 +281,7 @@ private synchronized CompletableFuture<PeerResponse> submit(
       bypassesPacing = false;
       commands = queue.takeBatch();
     }
-    pacer.recordOperations(commands.size());
+    
     var batch = new BatchInFlight();
     boolean needsTimestamp = false;
     for (PartitionCommand command : commands) {

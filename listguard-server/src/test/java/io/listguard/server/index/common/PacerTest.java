@@ -9,25 +9,57 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
-  private static final Duration INTERVAL = Duration.ofMillis(10);
+  private static final int FULL_CALLER_COUNT = 100;
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
-  private final Pacer pacer = new Pacer(scheduler, INTERVAL, 1000);
+  private final Pacer pacer = new Pacer(scheduler, Duration.ofMillis(10), FULL_CALLER_COUNT);
   private final List<Long> startMillis = new ArrayList<>();
 
   @Test
-  void alignsBatchesOnlyWhileTheNodeIsBusy() {
-    scheduleBatchAfter(Duration.ofMillis(1), 0);
-    scheduleBatchAfter(Duration.ofMillis(100), 200);
-    scheduleBatchAfter(Duration.ofMillis(3), 0);
-    scheduleBatchAfter(Duration.ofMillis(100), 50);
+  void doesNotDelayOneSequentialCaller() {
+    for (int i = 0; i < 3; i++) {
+      scheduleBatch(1);
+      scheduler.runFor(Duration.ofMillis(1));
+      pacer.recordCompletions(1);
+    }
 
-    assertThat(startMillis).containsExactly(1L, 110L, 110L, 204L);
+    assertThat(startMillis).containsExactly(0L, 1L, 2L);
   }
 
-  private void scheduleBatchAfter(Duration delay, int operationCount) {
-    scheduler.runFor(delay);
-    pacer.recordOperations(operationCount);
+  @Test
+  void startsBatchesWhenArrivalsStop() {
+    scheduleBatch(23);
+    scheduler.runFor(Duration.ofMillis(20));
+
+    assertThat(startMillis).containsExactly(2L);
+  }
+
+  @Test
+  void startsBatchesTogetherAtMaxDelayWhileCallersKeepArriving() {
+    scheduleBatch(23);
+    for (int i = 0; i < 9; i++) {
+      scheduler.runFor(Duration.ofMillis(1));
+      scheduleBatch(1);
+    }
+    scheduler.runFor(Duration.ofMillis(20));
+
+    assertThat(startMillis).hasSize(10).containsOnly(10L);
+  }
+
+  @Test
+  void startsFullBatchesAtOnce() {
+    scheduleBatch(FULL_CALLER_COUNT - 1);
+    pacer.recordArrival();
+    scheduleBatch(FULL_CALLER_COUNT);
+    scheduler.runFor(Duration.ofMillis(20));
+
+    assertThat(startMillis).containsExactly(0L, 0L);
+  }
+
+  private void scheduleBatch(int callerCount) {
+    for (int i = 0; i < callerCount; i++) {
+      pacer.recordArrival();
+    }
     pacer.scheduleBatch(Runnable::run, () -> startMillis.add(scheduler.nanoTime() / 1_000_000));
   }
 }
