@@ -1,4 +1,5 @@
 package io.listguard.server.namespace;
+import io.listguard.server.index.format.Layout;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one mutation request until it has a logged result.
  *
  * <p>Invariant: a request id has at most one result. The result is written with the mutation's
- * effects, on condition that the id has none, in a partition that every attempt derives from the
- * request alone: the first name's shard as of the id's timestamp, which no later split changes.
+ * effects, on condition that the id has none, in the first name's shard. A split moves that name, but no result can be logged under the old layout after it. So an id from before a split is first looked up in the old shard.
  *
  * <p>The first attempt plans at the node's latest timestamp, which may be stale; its conditions are
  * checked when it commits. A failure has no conditions, so it is logged only if it was found at a
@@ -189,8 +189,9 @@ final class MutationCall {
 
   private CompletableFuture<Response> readResultOrRun(
       long timestamp, Supplier<CompletableFuture<Response>> action) {
-    return index
-        .getRow(getResultPartition(index.beginTransaction()), resultKey, timestamp)
+    return readResultOrRun(index.getLayout(firstSlot.directoryId()).getPartition(firstSlot.name()), timestamp, action); }
+
+private CompletableFuture<Response> readResultOrRun(int partition, long timestamp, Supplier<CompletableFuture<Response>> action) { return index.getRow(partition, resultKey, timestamp)
         .thenCompose(
             logged ->
                 logged.isPresent()
@@ -289,8 +290,12 @@ final class MutationCall {
   }
 
   private CompletableFuture<Response> commit(Transaction transaction, Response result) {
-    commitAttempted = true;
-    int partition = getResultPartition(transaction);
+    Layout layout = transaction.getLayout(firstSlot.directoryId());
+int oldPartition = layout.rewindTo(requestId.getTimestamp()).getPartition(firstSlot.name());
+if (oldPartition == transaction.getPartition(firstSlot)) { return commitWithResult(transaction, result); }
+return index.catchUpTo(layout.epoch()).thenCompose(timestamp -> readResultOrRun(oldPartition, timestamp, () -> commitWithResult(transaction, result))); }
+
+private CompletableFuture<Response> commitWithResult(Transaction transaction, Response result) { commitAttempted = true; int partition = transaction.getPartition(firstSlot);
     transaction.requireLayout(firstSlot);
     transaction.requireRow(partition, resultKey, null);
     transaction.putRow(partition, resultKey, result.toByteString());
@@ -300,10 +305,5 @@ final class MutationCall {
     return transaction.commit().thenApply(unused -> result);
   }
 
-  private int getResultPartition(Transaction transaction) {
-    return transaction
-        .getLayout(firstSlot.directoryId())
-        .rewindTo(requestId.getTimestamp())
-        .getPartition(firstSlot.name());
-  }
+  
 }

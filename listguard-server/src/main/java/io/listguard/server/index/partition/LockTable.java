@@ -1,4 +1,6 @@
 package io.listguard.server.index.partition;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.proto.Prepare;
@@ -26,7 +28,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The prepared updates of one partition and their locks. Locks are exclusive and never awaited. */
+/** The prepared updates of one partition and their locks. Locks are exclusive, and no lock holder waits for one. */
 final class LockTable {
   private static final class PreparedTransaction {
     final Map<Integer, Update> chunks = new TreeMap<>();
@@ -46,13 +48,20 @@ final class LockTable {
 
     final Map<String, TransactionId> names = new HashMap<>();
     @Nullable TransactionId exclusiveHolder;
+
+/** Set while {@code exclusiveHolder} is a split. */
+@Nullable CompletableFuture<Void> splitEnd;
+
+void completeSplitEnd() { if (splitEnd != null) { splitEnd.complete(null); splitEnd = null; } }
   }
 
   private final Map<TransactionId, PreparedTransaction> transactions = new LinkedHashMap<>();
   private final Map<Long, ShardLocks> shards = new ConcurrentHashMap<>();
   private final NavigableMap<byte[], TransactionId> rows = new TreeMap<>(Arrays::compareUnsigned);
 
-  private static boolean isExclusive(ShardUpdate update) {
+  private boolean hasLeadershipEnded;
+
+private static boolean isExclusive(ShardUpdate update) {
     return update.hasUnchangedSince()
         || update.getMarkImported()
         || update.getDrop()
@@ -113,8 +122,7 @@ final class LockTable {
       locks.holders.merge(id, 1, Integer::sum);
       shard.getSlotsList().forEach(slot -> locks.names.put(slot.getName(), id));
       if (isExclusive(shard)) {
-        locks.exclusiveHolder = id;
-      }
+        locks.exclusiveHolder = id; } if (shard.getSplitInto() > 0 && locks.splitEnd == null && !hasLeadershipEnded) { locks.splitEnd = new CompletableFuture<>(); }
     }
   }
 
@@ -134,7 +142,7 @@ final class LockTable {
       shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));
       locks.holders.computeIfPresent(id, (unused, count) -> count == 1 ? null : count - 1);
       if (Objects.equals(id, locks.exclusiveHolder) && !locks.holders.containsKey(id)) {
-        locks.exclusiveHolder = null;
+        locks.exclusiveHolder = null; locks.completeSplitEnd();
       }
       if (locks.holders.isEmpty()) {
         shards.remove(shard.getDirectoryId());
@@ -152,7 +160,13 @@ final class LockTable {
                     .anyMatch(name -> filter.test(shard.getKey(), name)));
   }
 
-  synchronized List<Long> listLockedDirectoryIds() { return List.copyOf(shards.keySet()); }
+  /** The future completes, under this monitor, when a split releases a shard of {@code update}. */
+synchronized Optional<CompletableFuture<Void>> findSplitEnd(Update update) { return update.getShardsList().stream().map(shard -> shards.get(shard.getDirectoryId())).filter(Objects::nonNull).map(locks -> locks.splitEnd).filter(Objects::nonNull).findFirst(); }
+
+/** Resumes the writes that wait for a split, which the next leader resolves. */
+synchronized void completeSplitEnds() { hasLeadershipEnded = true; shards.values().forEach(ShardLocks::completeSplitEnd); }
+
+synchronized List<Long> listLockedDirectoryIds() { return List.copyOf(shards.keySet()); }
 
 synchronized boolean isDeferrable(TransactionId id) {
     PreparedTransaction transaction = transactions.get(id);

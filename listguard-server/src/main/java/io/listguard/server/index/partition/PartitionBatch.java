@@ -134,12 +134,13 @@ final class PartitionBatch {
     update.getShardsList().forEach(this::checkShard);
   }
 
-  private void checkRow(RowUpdate row) {
-    if (Table.REQUEST.contains(row.getKey()) && Rows.getNumber(row.getKey(), 0) < horizon) {
+  /** Refuses the key of a logged result that {@code horizon} may have removed. */
+static void checkUnexpired(ByteString key, long horizon) { if (Table.REQUEST.contains(key) && Rows.getNumber(key, 0) < horizon) {
       throw new RequestException(
           ErrorCode.REQUEST_EXPIRED,
-          "The request id is older than the retention of logged results");
-    }
+          "The request id is older than the retention of logged results"); } }
+
+private void checkRow(RowUpdate row) { checkUnexpired(row.getKey(), horizon);
     if ((row.hasExpectedValue() && !row.getExpectedValue().equals(rows.get(row.getKey())))
         || (row.hasExpectAbsent() && rows.get(row.getKey()) != null)) {
       throw new ConflictException("A row has changed");

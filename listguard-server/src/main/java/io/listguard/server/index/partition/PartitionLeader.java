@@ -1,4 +1,5 @@
 package io.listguard.server.index.partition;
+import io.listguard.server.index.proto.DirectWrite;
 import java.util.Optional;
 import io.listguard.server.index.proto.ReadIndexRequest;
 import io.listguard.server.index.proto.ReadIndex;
@@ -93,7 +94,7 @@ public final class PartitionLeader {
   }
 
   public void start() {
-    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance);
+    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance); Periodic.ignoreResult(leadership.getEnd().thenRun(locks::completeSplitEnds));
   }
 
   private CompletableFuture<Void> runMaintenance() {
@@ -130,7 +131,7 @@ public final class PartitionLeader {
     long timestamp = request.getReadTimestamp();
     boolean expensive = PartitionRequests.readsManyRows(request);
     return switch (request.getBodyCase()) {
-      case WRITE -> writer.write(request.getWrite(), request.getBackground());
+      case WRITE -> writeAfterSplit(request.getWrite(), request.getBackground());
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
       case RESOLVE ->
           writer
@@ -155,7 +156,11 @@ public final class PartitionLeader {
     };
   }
 
-  private boolean servesTerm(long requestTerm) { return registered && requestTerm <= term.getTerm(); }
+  /** A write that a split refuses waits for it here, because its retries would delay the split. */
+private CompletableFuture<PeerResponse> writeAfterSplit(DirectWrite write, boolean background) {
+return Futures.recover(writer.write(write, background), ConflictException.class, conflict -> locks.findSplitEnd(write.getUpdate()).orElseThrow(() -> conflict).thenComposeAsync(unused -> writer.write(write, background), scheduler.getCallerExecutor())); }
+
+private boolean servesTerm(long requestTerm) { return registered && requestTerm <= term.getTerm(); }
 
 /** Reports what a read that arrived now would wait for, and what it would then see. */
 public Optional<ReadIndex> getReadIndex(ReadIndexRequest.Partition request) {
@@ -225,7 +230,7 @@ private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
   private RowResult runRowQuery(RowQuery query) {
     var result = RowResult.newBuilder();
     if (query.getEndKey().isEmpty()) {
-      ByteString value = leadership.getRows().get(query.getStartKey());
+      ByteString value = leadership.getRows().get(query.getStartKey()); PartitionBatch.checkUnexpired(query.getStartKey(), writer.getHorizon());
       if (value != null) {
         result.addKeys(query.getStartKey()).addValues(value);
       }
