@@ -1,5 +1,4 @@
 package io.listguard.server;
-import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
@@ -54,6 +53,7 @@ import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.PeerRequestCounter;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
+import io.listguard.server.storage.ReplicaRows;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.ResourceLeakDetector;
@@ -116,7 +116,8 @@ public final class IndexNode {
             createTransport(
                 scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
-            this::reportSequencerTerm, this::findRows,
+            this::reportSequencerTerm,
+            this::findRows,
             this::isNodeDown,
             this::getRoundTripNanos);
     var store = new S3ObjectStore(S3Config.fromSettings(settings));
@@ -148,9 +149,11 @@ public final class IndexNode {
     return replicas.reportTerm(0);
   }
 
-  private Optional<ReplicaRows> findRows(int groupId) { return replicas.findRows(groupId); }
+  private Optional<ReplicaRows> findRows(int groupId) {
+    return replicas.findRows(groupId);
+  }
 
-private long getRoundTripNanos(int nodeId) {
+  private long getRoundTripNanos(int nodeId) {
     return replicas.getRoundTripNanos(nodeId);
   }
 

@@ -1,8 +1,4 @@
 package io.listguard.server.index;
-import io.listguard.server.index.coordinator.ReadIndexClient;
-import io.listguard.server.index.proto.ReadIndexes;
-import io.listguard.server.index.proto.ReadIndexRequest;
-import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -21,6 +17,7 @@ import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.LayoutCache;
 import io.listguard.server.index.coordinator.PartitionClient;
+import io.listguard.server.index.coordinator.ReadIndexClient;
 import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.partition.PartitionLeader;
@@ -28,9 +25,12 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.ReadIndexRequest;
+import io.listguard.server.index.proto.ReadIndexes;
 import io.listguard.server.index.sequencer.Sequencer;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -50,10 +50,10 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   /** Bounds how long an idle node takes to learn of a new partition leader. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(Long.getLong("x.batch", 32));
+  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(32);
 
-/** With this many writes on a node, the fixed cost of its batches is small. */
-private static final int FULL_BATCH_WRITE_COUNT = 512;
+  /** With this many writes on a node, the fixed cost of its batches is small. */
+  private static final int FULL_BATCH_WRITE_COUNT = 512;
 
   private final Scheduler scheduler;
   private final Pacer batchPacer;
@@ -83,9 +83,13 @@ private static final int FULL_BATCH_WRITE_COUNT = 512;
 
           @Override
           public Optional<TermReport> reportSequencerTerm() {
-            return peers.reportSequencerTerm(); }
+            return peers.reportSequencerTerm();
+          }
 
-@Override public Optional<ReplicaRows> findLocalRows(int partition) { return peers.findLocalRows(partition); }
+          @Override
+          public Optional<ReplicaRows> findLocalRows(int partition) {
+            return peers.findLocalRows(partition);
+          }
 
           @Override
           public boolean isNodeDown(int nodeId) {
@@ -94,7 +98,9 @@ private static final int FULL_BATCH_WRITE_COUNT = 512;
         };
     batchPacer = new Pacer(scheduler, MAX_BATCH_DELAY, FULL_BATCH_WRITE_COUNT);
     sequencerClient = new SequencerClient(scheduler, config, transport);
-    var readIndexes = new ReadIndexClient(config, transport); timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes); partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
+    var readIndexes = new ReadIndexClient(config, transport);
+    timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes);
+    partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
     var layouts = new LayoutCache(config.partitionCount());
     var committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index =
@@ -211,7 +217,10 @@ private static final int FULL_BATCH_WRITE_COUNT = 512;
               + ", not "
               + request.getIncarnation());
     }
-    if (request.hasReadIndex()) { return CompletableFuture.completedFuture(getReadIndexes(request.getReadIndex())); } if (request.hasSequencer()) {
+    if (request.hasReadIndex()) {
+      return CompletableFuture.completedFuture(getReadIndexes(request.getReadIndex()));
+    }
+    if (request.hasSequencer()) {
       Sequencer leader = sequencer.get();
       if (leader != null) {
         return leader.handle(request.getSequencer());
@@ -229,11 +238,18 @@ private static final int FULL_BATCH_WRITE_COUNT = 512;
     throw new NotLeaderException();
   }
 
-  private PeerResponse getReadIndexes(ReadIndexRequest request) { var readIndexes = ReadIndexes.newBuilder();
-for (ReadIndexRequest.Partition partition : request.getPartitionsList()) { PartitionLeader leader = partitionLeaders.get(partition.getTerm().getPartition()); if (leader != null) { leader.getReadIndex(partition).ifPresent(readIndexes::addPartitions); } }
-return PeerResponse.newBuilder().setReadIndexes(readIndexes).build(); }
+  private PeerResponse getReadIndexes(ReadIndexRequest request) {
+    var readIndexes = ReadIndexes.newBuilder();
+    for (ReadIndexRequest.Partition partition : request.getPartitionsList()) {
+      PartitionLeader leader = partitionLeaders.get(partition.getTerm().getPartition());
+      if (leader != null) {
+        leader.getReadIndex(partition).ifPresent(readIndexes::addPartitions);
+      }
+    }
+    return PeerResponse.newBuilder().setReadIndexes(readIndexes).build();
+  }
 
-private static PeerResponse toResponse(Throwable wrapped) {
+  private static PeerResponse toResponse(Throwable wrapped) {
     Throwable failure = Futures.unwrap(wrapped);
     var response = PeerResponse.newBuilder();
     if (failure instanceof ConflictException e) {

@@ -78,7 +78,9 @@ public final class ListingService {
           ListContinuation token = tokens.parseToken(path, request);
           PageQuery query = toQuery(path, request, token);
           return index
-              .takeReadTimestamp() .thenCompose( now ->
+              .takeReadTimestamp()
+              .thenCompose(
+                  now ->
                       token.getTimestamp() == 0
                           ? readFirstPage(query, now)
                           : readNextPage(query, token.getTimestamp(), now))

@@ -1,5 +1,4 @@
 package io.listguard.server.namespace;
-import io.listguard.server.index.format.Layout;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -15,6 +14,7 @@ import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Reservation;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Runs one mutation request until it has a logged result.
  *
  * <p>Invariant: a request id has at most one result. The result is written with the mutation's
- * effects, on condition that the id has none, in the first name's shard. A split moves that name, but no result can be logged under the old layout after it. So an id from before a split is first looked up in the old shard.
+ * effects, on condition that the id has none, in the first name's shard. A split moves that name,
+ * but no result can be logged under the old layout after it. So an id from before a split is first
+ * looked up in the old shard.
  *
  * <p>The first attempt plans at the node's latest timestamp, which may be stale; its conditions are
  * checked when it commits. A failure has no conditions, so it is logged only if it was found at a
@@ -189,9 +191,14 @@ final class MutationCall {
 
   private CompletableFuture<Response> readResultOrRun(
       long timestamp, Supplier<CompletableFuture<Response>> action) {
-    return readResultOrRun(index.getLayout(firstSlot.directoryId()).getPartition(firstSlot.name()), timestamp, action); }
+    return readResultOrRun(
+        index.getLayout(firstSlot.directoryId()).getPartition(firstSlot.name()), timestamp, action);
+  }
 
-private CompletableFuture<Response> readResultOrRun(int partition, long timestamp, Supplier<CompletableFuture<Response>> action) { return index.getRow(partition, resultKey, timestamp)
+  private CompletableFuture<Response> readResultOrRun(
+      int partition, long timestamp, Supplier<CompletableFuture<Response>> action) {
+    return index
+        .getRow(partition, resultKey, timestamp)
         .thenCompose(
             logged ->
                 logged.isPresent()
@@ -291,11 +298,21 @@ private CompletableFuture<Response> readResultOrRun(int partition, long timestam
 
   private CompletableFuture<Response> commit(Transaction transaction, Response result) {
     Layout layout = transaction.getLayout(firstSlot.directoryId());
-int oldPartition = layout.rewindTo(requestId.getTimestamp()).getPartition(firstSlot.name());
-if (oldPartition == transaction.getPartition(firstSlot)) { return commitWithResult(transaction, result); }
-return index.catchUpTo(layout.epoch()).thenCompose(timestamp -> readResultOrRun(oldPartition, timestamp, () -> commitWithResult(transaction, result))); }
+    int oldPartition = layout.rewindTo(requestId.getTimestamp()).getPartition(firstSlot.name());
+    if (oldPartition == transaction.getPartition(firstSlot)) {
+      return commitWithResult(transaction, result);
+    }
+    return index
+        .catchUpTo(layout.epoch())
+        .thenCompose(
+            timestamp ->
+                readResultOrRun(
+                    oldPartition, timestamp, () -> commitWithResult(transaction, result)));
+  }
 
-private CompletableFuture<Response> commitWithResult(Transaction transaction, Response result) { commitAttempted = true; int partition = transaction.getPartition(firstSlot);
+  private CompletableFuture<Response> commitWithResult(Transaction transaction, Response result) {
+    commitAttempted = true;
+    int partition = transaction.getPartition(firstSlot);
     transaction.requireLayout(firstSlot);
     transaction.requireRow(partition, resultKey, null);
     transaction.putRow(partition, resultKey, result.toByteString());
@@ -304,6 +321,4 @@ private CompletableFuture<Response> commitWithResult(Transaction transaction, Re
     }
     return transaction.commit().thenApply(unused -> result);
   }
-
-  
 }

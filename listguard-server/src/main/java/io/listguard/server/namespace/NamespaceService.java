@@ -52,7 +52,8 @@ public final class NamespaceService {
 
   public CompletableFuture<Entry> lookUp(NamespacePath path) {
     return index
-        .takeReadTimestamp() .thenCompose(timestamp -> overlay.lookUp(path, timestamp))
+        .takeReadTimestamp()
+        .thenCompose(timestamp -> overlay.lookUp(path, timestamp))
         .thenApply(
             entry -> entry.orElseThrow(() -> NamespaceErrors.create(ErrorCode.NOT_FOUND, path)));
   }

@@ -1,9 +1,8 @@
 package io.listguard.server.replication;
-import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.storage.RowReader;
 import java.util.concurrent.CompletableFuture;
 
 /**

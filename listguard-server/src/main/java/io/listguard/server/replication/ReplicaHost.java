@@ -289,9 +289,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::reportTerm);
   }
 
-  /**
-   * Returns the rows of this node's replica of a group, if it has one.
-   */
+  /** Returns the rows of this node's replica of a group, if it has one. */
   public Optional<ReplicaRows> findRows(int groupId) {
     return Optional.ofNullable(replicas.get(groupId)).map(Replica::getRows);
   }

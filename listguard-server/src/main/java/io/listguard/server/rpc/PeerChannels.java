@@ -1,6 +1,4 @@
 package io.listguard.server.rpc;
-import java.util.function.IntFunction;
-import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
@@ -21,6 +19,7 @@ import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.storage.ReplicaRows;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -58,7 +58,8 @@ public final class PeerChannels implements PeerTransport {
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
-  private final IntFunction<Optional<ReplicaRows>> rowsByGroupId; private final IntPredicate failureDetector;
+  private final IntFunction<Optional<ReplicaRows>> rowsByGroupId;
+  private final IntPredicate failureDetector;
   private final IntToLongFunction roundTripNanos;
 
   public PeerChannels(
@@ -67,14 +68,16 @@ public final class PeerChannels implements PeerTransport {
       NettyTransport transport,
       Supplier<Map<Integer, HostAndPort>> addresses,
       Supplier<Optional<TermReport>> sequencerTerm,
-      IntFunction<Optional<ReplicaRows>> rowsByGroupId, IntPredicate failureDetector,
+      IntFunction<Optional<ReplicaRows>> rowsByGroupId,
+      IntPredicate failureDetector,
       IntToLongFunction roundTripNanos) {
     this.scheduler = scheduler;
     this.sendLoops = sendLoops;
     this.roundTripNanos = roundTripNanos;
     this.transport = transport;
     this.addresses = addresses;
-    this.sequencerTerm = sequencerTerm; this.rowsByGroupId = rowsByGroupId;
+    this.sequencerTerm = sequencerTerm;
+    this.rowsByGroupId = rowsByGroupId;
     this.failureDetector = failureDetector;
   }
 
@@ -96,9 +99,13 @@ public final class PeerChannels implements PeerTransport {
 
   @Override
   public Optional<TermReport> reportSequencerTerm() {
-    return sequencerTerm.get(); }
+    return sequencerTerm.get();
+  }
 
-@Override public Optional<ReplicaRows> findLocalRows(int partition) { return rowsByGroupId.apply(partition + 1); }
+  @Override
+  public Optional<ReplicaRows> findLocalRows(int partition) {
+    return rowsByGroupId.apply(partition + 1);
+  }
 
   /** On a congested network, small reads and writes share a few packets per round trip. */
   @Override

@@ -69,7 +69,8 @@ public final class RowStore implements ReplicaRows, AutoCloseable {
     }
   }
 
-  @Override public long getAppliedIndex() {
+  @Override
+  public long getAppliedIndex() {
     return appliedIndex;
   }
 

@@ -1,11 +1,10 @@
 package io.listguard.server.testing;
-import io.listguard.server.storage.ReplicaRows;
 
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.storage.RowReader;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,9 +18,13 @@ public final class MemoryRows implements ReplicaRows {
 
   private long appliedIndex;
 
-@Override public long getAppliedIndex() { return appliedIndex; }
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
 
-public void apply(RowBatch batch) { appliedIndex += batch.getWrites().isEmpty() ? 0 : 1;
+  public void apply(RowBatch batch) {
+    appliedIndex += batch.getWrites().isEmpty() ? 0 : 1;
     for (RowBatch.Write write : batch.getWrites()) {
       if (write instanceof RowBatch.Put put) {
         rows.put(put.key(), put.value());
@@ -35,7 +38,8 @@ public void apply(RowBatch batch) { appliedIndex += batch.getWrites().isEmpty() 
 
   MemoryRows copy() {
     var copy = new MemoryRows();
-    copy.rows.putAll(rows); copy.appliedIndex = appliedIndex;
+    copy.rows.putAll(rows);
+    copy.appliedIndex = appliedIndex;
     return copy;
   }
 

@@ -1,7 +1,4 @@
 package io.listguard.server.testing;
-import io.listguard.server.index.proto.PeerResponse;
-import java.util.Optional;
-import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
@@ -13,10 +10,13 @@ import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
+import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -116,16 +116,29 @@ public final class SimulatedCluster<S> {
       process.inheritIsolation(getNode(nodeId).process());
     }
     PeerTransport peers =
-        new PeerTransport() { /** Node 0 has no replica of partition 0 to read. */
-@Override public Optional<ReplicaRows> findLocalRows(int partition) { return nodeId == 0 && partition == 0 ? Optional.empty() : Optional.of(groups.get(partition + 1).getFollowerRows()); }
+        new PeerTransport() {
+          /** Node 0 has no replica of partition 0 to read. */
+          @Override
+          public Optional<ReplicaRows> findLocalRows(int partition) {
+            return nodeId == 0 && partition == 0
+                ? Optional.empty()
+                : Optional.of(groups.get(partition + 1).getFollowerRows());
+          }
 
-@Override public CompletableFuture<PeerResponse> call(int peerId, PeerRequest request, Duration timeout) { return sendRequest( process,
+          @Override
+          public CompletableFuture<PeerResponse> call(
+              int peerId, PeerRequest request, Duration timeout) {
+            return sendRequest(
+                process,
                 peerId,
                 process.isIsolated() || isIsolated(peerId),
                 timeout,
                 peer -> {
                   shardScanCount += request.getPartition().getReadShard().hasScan() ? 1 : 0;
-                  return peer.transactions().handle(requestFilter.apply(request)); }); } };
+                  return peer.transactions().handle(requestFilter.apply(request));
+                });
+          }
+        };
     nodes.put(nodeId, nodeFactory.startNode(nodeId, process, peers));
   }
 

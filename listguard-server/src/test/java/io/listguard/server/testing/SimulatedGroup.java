@@ -1,11 +1,10 @@
 package io.listguard.server.testing;
-import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.replication.Leadership;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.storage.RowReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,8 @@ public final class SimulatedGroup {
   private final int groupId;
   private final Supplier<Duration> latency;
   private final MemoryRows committedRows = new MemoryRows();
-  private final LaggingRows followerRows; private final List<Term> terms = new ArrayList<>();
+  private final LaggingRows followerRows;
+  private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
   private long termNumber;
   private boolean sendingSnapshot;
@@ -33,7 +33,8 @@ public final class SimulatedGroup {
   SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
     this.world = world;
     this.groupId = groupId;
-    this.latency = latency; this.followerRows = new LaggingRows(groupId);
+    this.latency = latency;
+    this.followerRows = new LaggingRows(groupId);
   }
 
   /** {@code listener} gets each committed batch just before it is applied to the committed rows. */
@@ -57,9 +58,11 @@ public final class SimulatedGroup {
     return committedRows;
   }
 
-  ReplicaRows getFollowerRows() { return followerRows; }
+  ReplicaRows getFollowerRows() {
+    return followerRows;
+  }
 
-@Nullable SimulatedProcess getLeader() {
+  @Nullable SimulatedProcess getLeader() {
     return current == null || current.end.isDone() ? null : current.process;
   }
 
@@ -112,7 +115,10 @@ public final class SimulatedGroup {
             }
             if (committed) {
               commitListeners.forEach(listener -> listener.accept(batch));
-              committedRows.apply(batch); if (groupId > 0) { followerRows.addBatch(batch); }
+              committedRows.apply(batch);
+              if (groupId > 0) {
+                followerRows.addBatch(batch);
+              }
             }
             process.schedule(
                 latency.get(),

@@ -1,7 +1,4 @@
 package io.listguard.verification.simulation;
-import io.listguard.server.index.proto.PeerResponse;
-import java.util.Optional;
-import io.listguard.server.storage.ReplicaRows;
 
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
@@ -23,7 +20,9 @@ import io.listguard.server.NodeSettings;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.PeerRequest;
+import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.SimulatedProcess;
 import io.listguard.server.testing.TestBucket;
@@ -34,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -122,9 +122,21 @@ final class Deployment {
         new IndexServices(
             settings.with(NodeSettings.NODE_ID, String.valueOf(nodeId)),
             process,
-            new PeerTransport() { @Override public Optional<ReplicaRows> findLocalRows(int partition) { return peers.findLocalRows(partition); }
+            new PeerTransport() {
+              @Override
+              public Optional<ReplicaRows> findLocalRows(int partition) {
+                return peers.findLocalRows(partition);
+              }
 
-@Override public CompletableFuture<PeerResponse> call(int peerId, PeerRequest request, Duration timeout) { return gates.sendRequest( process, describeRequest(request), () -> peers.call(findReceiver(peerId, request), request, timeout)); } },
+              @Override
+              public CompletableFuture<PeerResponse> call(
+                  int peerId, PeerRequest request, Duration timeout) {
+                return gates.sendRequest(
+                    process,
+                    describeRequest(request),
+                    () -> peers.call(findReceiver(peerId, request), request, timeout));
+              }
+            },
             () -> SimulatedCluster.NODE_IDS,
             connectStore(process),
             metrics);

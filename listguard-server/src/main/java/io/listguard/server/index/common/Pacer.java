@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
 public final class Pacer {
   private static final int UNPACED_CALLER_COUNT = 3;
   private static final long IDLE_NANOS_PER_CALLER = 100_000;
-  private static final long MAX_IDLE_NANOS = Long.getLong("x.idle", 3000) * 1000;
+  private static final long MAX_IDLE_NANOS = 3_000_000;
 
   private final Scheduler scheduler;
   private final long maxDelayNanos;
@@ -33,7 +33,8 @@ public final class Pacer {
   public Pacer(Scheduler scheduler, Duration maxDelay, int fullCallerCount) {
     this.scheduler = scheduler;
     this.maxDelayNanos = maxDelay.toNanos();
-    this.fullCallerCount = fullCallerCount; this.lastArrivalNanos = scheduler.nanoTime();
+    this.fullCallerCount = fullCallerCount;
+    this.lastArrivalNanos = scheduler.nanoTime();
   }
 
   public void recordArrival() {

@@ -1,8 +1,8 @@
 package io.listguard.server.index.common;
-import io.listguard.server.index.proto.ShardQuery;
 
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.RowQueries;
+import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.Update;
 
@@ -27,7 +27,10 @@ public final class PartitionRequests {
       RowQueries queries = request.getReadRows();
       return queries.getQueriesCount() != 1 || !queries.getQueries(0).getEndKey().isEmpty();
     }
-    return readsManyRows(request.getReadShard()); }
+    return readsManyRows(request.getReadShard());
+  }
 
-public static boolean readsManyRows(ShardQuery query) { return query.hasScan() || query.getGet().getNamesCount() > 2; }
+  public static boolean readsManyRows(ShardQuery query) {
+    return query.hasScan() || query.getGet().getNamesCount() > 2;
+  }
 }

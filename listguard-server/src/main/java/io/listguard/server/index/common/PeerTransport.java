@@ -1,11 +1,11 @@
 package io.listguard.server.index.common;
-import io.listguard.server.storage.ReplicaRows;
 
 import io.listguard.protocol.RequestException;
 import io.listguard.server.index.TransactionService;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.replication.proto.TermReport;
+import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +25,11 @@ public interface PeerTransport {
   }
 
   /** Returns the rows of this node's replica of {@code partition}, if it has one. */
-default Optional<ReplicaRows> findLocalRows(int partition) { return Optional.empty(); }
+  default Optional<ReplicaRows> findLocalRows(int partition) {
+    return Optional.empty();
+  }
 
-/** Returns the current term of this node's replica of the sequencer, if it has a running one. */
+  /** Returns the current term of this node's replica of the sequencer, if it has a running one. */
   default Optional<TermReport> reportSequencerTerm() {
     return Optional.empty();
   }

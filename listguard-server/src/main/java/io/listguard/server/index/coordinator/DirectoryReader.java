@@ -10,8 +10,6 @@ import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
-import io.listguard.server.index.proto.PartitionRequest;
-import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
@@ -225,7 +223,9 @@ public final class DirectoryReader {
               return partitions.readShard(call.partition(), query.build(), timestamp);
             })
         .thenCompose(
-            results -> { for (ShardResult result : results) { ShardHeader header = result.getHeader();
+            results -> {
+              for (ShardResult result : results) {
+                ShardHeader header = result.getHeader();
                 if (ShardRows.getEpoch(header, timestamp) != layout.epoch()) {
                   // Shards disagree for longer only while the headers of a dropped directory
                   // expire.
@@ -238,7 +238,7 @@ public final class DirectoryReader {
                   return read(directoryId, timestamp, correctionCount + 1, planner);
                 }
               }
-              
+
               return results.stream().mapToInt(ShardResult::getSlotsCount).sum() <= MAX_INLINE_SLOTS
                   ? CompletableFuture.completedFuture(combine(directoryId, timestamp, results))
                   : CompletableFuture.supplyAsync(

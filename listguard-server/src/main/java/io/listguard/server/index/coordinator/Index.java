@@ -73,10 +73,15 @@ public final class Index {
     return timestamps.takeTimestamp();
   }
 
-  /** As {@link #takeTimestamp}. On a busy node, small reads of unchanged directories then need no message. */
-public CompletableFuture<Long> takeReadTimestamp() { return timestamps.takeReadTimestamp(); }
+  /**
+   * As {@link #takeTimestamp}. On a busy node, small reads of unchanged directories then need no
+   * message.
+   */
+  public CompletableFuture<Long> takeReadTimestamp() {
+    return timestamps.takeReadTimestamp();
+  }
 
-/** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
+  /** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
   public long getLatestTimestamp() {
     return timestamps.getLatestTimestamp();
   }

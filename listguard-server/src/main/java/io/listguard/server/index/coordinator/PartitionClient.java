@@ -1,17 +1,17 @@
 package io.listguard.server.index.coordinator;
-import io.listguard.server.index.common.PartitionRequests;
-import io.listguard.server.index.proto.ShardQuery;
-import io.listguard.server.index.proto.ShardResult;
 
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.ShardResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,18 +22,21 @@ public final class PartitionClient {
   private final Scheduler scheduler;
   private final TransactionConfig config;
   private final PeerTransport transport;
-  private final TimestampSource timestamps; private final ReadIndexClient readIndexes;
+  private final TimestampSource timestamps;
+  private final ReadIndexClient readIndexes;
   private final List<RetryQueue> retryQueues;
 
   public PartitionClient(
       Scheduler scheduler,
       TransactionConfig config,
       PeerTransport transport,
-      TimestampSource timestamps, ReadIndexClient readIndexes) {
+      TimestampSource timestamps,
+      ReadIndexClient readIndexes) {
     this.scheduler = scheduler;
     this.config = config;
     this.transport = transport;
-    this.timestamps = timestamps; this.readIndexes = readIndexes;
+    this.timestamps = timestamps;
+    this.readIndexes = readIndexes;
     this.retryQueues =
         Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
             .limit(config.partitionCount())
@@ -60,12 +63,19 @@ public final class PartitionClient {
   }
 
   /** Reads this node's replica if that gives the leader's result, and otherwise asks the leader. */
-CompletableFuture<ShardResult> readShard(int partition, ShardQuery query, long timestamp) {
-ShardResult local = PartitionRequests.readsManyRows(query) || query.hasSoleLockHolder() ? null : readIndexes.getReader(partition).readShard(query, timestamp);
-return local != null ? CompletableFuture.completedFuture(local) : read(partition, timestamp, PartitionRequest.newBuilder().setReadShard(query)).thenApply(PeerResponse::getShard); }
+  CompletableFuture<ShardResult> readShard(int partition, ShardQuery query, long timestamp) {
+    ShardResult local =
+        PartitionRequests.readsManyRows(query) || query.hasSoleLockHolder()
+            ? null
+            : readIndexes.getReader(partition).readShard(query, timestamp);
+    return local != null
+        ? CompletableFuture.completedFuture(local)
+        : read(partition, timestamp, PartitionRequest.newBuilder().setReadShard(query))
+            .thenApply(PeerResponse::getShard);
+  }
 
-/**
- * Delivers a write at most once. A duplicate prepare that arrived after its transaction was
+  /**
+   * Delivers a write at most once. A duplicate prepare that arrived after its transaction was
    * resolved would apply the transaction twice.
    */
   CompletableFuture<PeerResponse> write(int partition, PartitionRequest.Builder request) {

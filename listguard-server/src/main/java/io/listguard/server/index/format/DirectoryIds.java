@@ -18,8 +18,13 @@ public final class DirectoryIds {
 
   private DirectoryIds() {}
 
-/** Returns a unique key for hash maps, in which ids collide because their low bits take few values. */
-public static long toHashKey(long directoryId) { return directoryId ^ (directoryId >>> 11); }
+  /**
+   * Returns a unique key for hash maps, in which ids collide because their low bits take few
+   * values.
+   */
+  public static long toHashKey(long directoryId) {
+    return directoryId ^ (directoryId >>> 11);
+  }
 
   /** Builds an id from a {@code number} that {@link Index#allocateNumbers} returned. */
   public static long create(long number, boolean backed, int linkPartition) {

@@ -1,7 +1,7 @@
 package io.listguard.server.index.format;
-import com.google.protobuf.Int64Value;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.storage.Row;
@@ -16,9 +16,11 @@ public final class ShardRows {
 
   public static final ByteString HORIZON_KEY = Table.HORIZON.newKey().build();
 
-private ShardRows() {}
+  private ShardRows() {}
 
-public static long readHorizon(RowReader rows) { return Rows.parse(Int64Value.parser(), rows.get(HORIZON_KEY)).getValue(); }
+  public static long readHorizon(RowReader rows) {
+    return Rows.parse(Int64Value.parser(), rows.get(HORIZON_KEY)).getValue();
+  }
 
   public static ByteString getHeaderKey(long directoryId) {
     return Table.SHARD_HEADER.newKey().add(directoryId).build();

@@ -1,6 +1,4 @@
 package io.listguard.server.index.partition;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.proto.Prepare;
@@ -20,15 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The prepared updates of one partition and their locks. Locks are exclusive, and no lock holder waits for one. */
+/**
+ * The prepared updates of one partition and their locks. Locks are exclusive, and no lock holder
+ * waits for one.
+ */
 final class LockTable {
   private static final class PreparedTransaction {
     final Map<Integer, Update> chunks = new TreeMap<>();
@@ -49,10 +52,15 @@ final class LockTable {
     final Map<String, TransactionId> names = new HashMap<>();
     @Nullable TransactionId exclusiveHolder;
 
-/** Set while {@code exclusiveHolder} is a split. */
-@Nullable CompletableFuture<Void> splitEnd;
+    /** Set while {@code exclusiveHolder} is a split. */
+    @Nullable CompletableFuture<Void> splitEnd;
 
-void completeSplitEnd() { if (splitEnd != null) { splitEnd.complete(null); splitEnd = null; } }
+    void completeSplitEnd() {
+      if (splitEnd != null) {
+        splitEnd.complete(null);
+        splitEnd = null;
+      }
+    }
   }
 
   private final Map<TransactionId, PreparedTransaction> transactions = new LinkedHashMap<>();
@@ -61,7 +69,7 @@ void completeSplitEnd() { if (splitEnd != null) { splitEnd.complete(null); split
 
   private boolean hasLeadershipEnded;
 
-private static boolean isExclusive(ShardUpdate update) {
+  private static boolean isExclusive(ShardUpdate update) {
     return update.hasUnchangedSince()
         || update.getMarkImported()
         || update.getDrop()
@@ -122,7 +130,11 @@ private static boolean isExclusive(ShardUpdate update) {
       locks.holders.merge(id, 1, Integer::sum);
       shard.getSlotsList().forEach(slot -> locks.names.put(slot.getName(), id));
       if (isExclusive(shard)) {
-        locks.exclusiveHolder = id; } if (shard.getSplitInto() > 0 && locks.splitEnd == null && !hasLeadershipEnded) { locks.splitEnd = new CompletableFuture<>(); }
+        locks.exclusiveHolder = id;
+      }
+      if (shard.getSplitInto() > 0 && locks.splitEnd == null && !hasLeadershipEnded) {
+        locks.splitEnd = new CompletableFuture<>();
+      }
     }
   }
 
@@ -142,7 +154,8 @@ private static boolean isExclusive(ShardUpdate update) {
       shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));
       locks.holders.computeIfPresent(id, (unused, count) -> count == 1 ? null : count - 1);
       if (Objects.equals(id, locks.exclusiveHolder) && !locks.holders.containsKey(id)) {
-        locks.exclusiveHolder = null; locks.completeSplitEnd();
+        locks.exclusiveHolder = null;
+        locks.completeSplitEnd();
       }
       if (locks.holders.isEmpty()) {
         shards.remove(shard.getDirectoryId());
@@ -161,14 +174,26 @@ private static boolean isExclusive(ShardUpdate update) {
   }
 
   /** The future completes, under this monitor, when a split releases a shard of {@code update}. */
-synchronized Optional<CompletableFuture<Void>> findSplitEnd(Update update) { return update.getShardsList().stream().map(shard -> shards.get(shard.getDirectoryId())).filter(Objects::nonNull).map(locks -> locks.splitEnd).filter(Objects::nonNull).findFirst(); }
+  synchronized Optional<CompletableFuture<Void>> findSplitEnd(Update update) {
+    return update.getShardsList().stream()
+        .map(shard -> shards.get(shard.getDirectoryId()))
+        .filter(Objects::nonNull)
+        .map(locks -> locks.splitEnd)
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
 
-/** Resumes the writes that wait for a split, which the next leader resolves. */
-synchronized void completeSplitEnds() { hasLeadershipEnded = true; shards.values().forEach(ShardLocks::completeSplitEnd); }
+  /** Resumes the writes that wait for a split, which the next leader resolves. */
+  synchronized void completeSplitEnds() {
+    hasLeadershipEnded = true;
+    shards.values().forEach(ShardLocks::completeSplitEnd);
+  }
 
-synchronized List<Long> listLockedDirectoryIds() { return List.copyOf(shards.keySet()); }
+  synchronized List<Long> listLockedDirectoryIds() {
+    return List.copyOf(shards.keySet());
+  }
 
-synchronized boolean isDeferrable(TransactionId id) {
+  synchronized boolean isDeferrable(TransactionId id) {
     PreparedTransaction transaction = transactions.get(id);
     return transaction != null && transaction.deferrable;
   }

@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands of one partition log entry, in order, and collects their writes. */
 final class PartitionBatch {
-  
 
   private static final int MIN_RANGE_CHECK_SLOT_COUNT = 64;
 
@@ -68,8 +67,6 @@ final class PartitionBatch {
     this.horizon = horizon;
     this.timestamp = timestamp;
   }
-
-  
 
   static ByteString getPreparedKey(TransactionId id, int chunkIndex) {
     return Table.PREPARED
@@ -135,12 +132,16 @@ final class PartitionBatch {
   }
 
   /** Refuses the key of a logged result that {@code horizon} may have removed. */
-static void checkUnexpired(ByteString key, long horizon) { if (Table.REQUEST.contains(key) && Rows.getNumber(key, 0) < horizon) {
+  static void checkUnexpired(ByteString key, long horizon) {
+    if (Table.REQUEST.contains(key) && Rows.getNumber(key, 0) < horizon) {
       throw new RequestException(
           ErrorCode.REQUEST_EXPIRED,
-          "The request id is older than the retention of logged results"); } }
+          "The request id is older than the retention of logged results");
+    }
+  }
 
-private void checkRow(RowUpdate row) { checkUnexpired(row.getKey(), horizon);
+  private void checkRow(RowUpdate row) {
+    checkUnexpired(row.getKey(), horizon);
     if ((row.hasExpectedValue() && !row.getExpectedValue().equals(rows.get(row.getKey())))
         || (row.hasExpectAbsent() && rows.get(row.getKey()) != null)) {
       throw new ConflictException("A row has changed");

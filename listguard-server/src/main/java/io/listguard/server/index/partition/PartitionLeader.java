@@ -1,8 +1,4 @@
 package io.listguard.server.index.partition;
-import io.listguard.server.index.proto.DirectWrite;
-import java.util.Optional;
-import io.listguard.server.index.proto.ReadIndexRequest;
-import io.listguard.server.index.proto.ReadIndex;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -20,10 +16,13 @@ import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.ReadIndex;
+import io.listguard.server.index.proto.ReadIndexRequest;
 import io.listguard.server.index.proto.Reserve;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
@@ -34,6 +33,7 @@ import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.replication.Leadership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -94,7 +94,8 @@ public final class PartitionLeader {
   }
 
   public void start() {
-    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance); Periodic.ignoreResult(leadership.getEnd().thenRun(locks::completeSplitEnds));
+    Periodic.start(scheduler, MAINTENANCE_INTERVAL, leadership.getEnd(), this::runMaintenance);
+    Periodic.ignoreResult(leadership.getEnd().thenRun(locks::completeSplitEnds));
   }
 
   private CompletableFuture<Void> runMaintenance() {
@@ -157,20 +158,36 @@ public final class PartitionLeader {
   }
 
   /** A write that a split refuses waits for it here, because its retries would delay the split. */
-private CompletableFuture<PeerResponse> writeAfterSplit(DirectWrite write, boolean background) {
-return Futures.recover(writer.write(write, background), ConflictException.class, conflict -> locks.findSplitEnd(write.getUpdate()).orElseThrow(() -> conflict).thenComposeAsync(unused -> writer.write(write, background), scheduler.getCallerExecutor())); }
+  private CompletableFuture<PeerResponse> writeAfterSplit(DirectWrite write, boolean background) {
+    return Futures.recover(
+        writer.write(write, background),
+        ConflictException.class,
+        conflict ->
+            locks
+                .findSplitEnd(write.getUpdate())
+                .orElseThrow(() -> conflict)
+                .thenComposeAsync(
+                    unused -> writer.write(write, background), scheduler.getCallerExecutor()));
+  }
 
-private boolean servesTerm(long requestTerm) { return registered && requestTerm <= term.getTerm(); }
+  private boolean servesTerm(long requestTerm) {
+    return registered && requestTerm <= term.getTerm();
+  }
 
-/** Reports what a read that arrived now would wait for, and what it would then see. */
-public Optional<ReadIndex> getReadIndex(ReadIndexRequest.Partition request) {
-if (!servesTerm(request.getTerm().getTerm())) { return Optional.empty(); }
-var readIndex = ReadIndex.newBuilder().setPartition(term.getPartition()).addAllPendingDirectoryIds(locks.listLockedDirectoryIds());
-writer.exportBatches(request.getKnownIndex(), readIndex);
-return leadership.getEnd().isDone() ? Optional.empty() : Optional.of(readIndex.build());
-}
+  /** Reports what a read that arrived now would wait for, and what it would then see. */
+  public Optional<ReadIndex> getReadIndex(ReadIndexRequest.Partition request) {
+    if (!servesTerm(request.getTerm().getTerm())) {
+      return Optional.empty();
+    }
+    var readIndex =
+        ReadIndex.newBuilder()
+            .setPartition(term.getPartition())
+            .addAllPendingDirectoryIds(locks.listLockedDirectoryIds());
+    writer.exportBatches(request.getKnownIndex(), readIndex);
+    return leadership.getEnd().isDone() ? Optional.empty() : Optional.of(readIndex.build());
+  }
 
-private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
+  private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
     if (!reserve.getRenewal()) {
       writer.submitDeferredResolves(/* background= */ false);
     }
@@ -230,7 +247,8 @@ private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
   private RowResult runRowQuery(RowQuery query) {
     var result = RowResult.newBuilder();
     if (query.getEndKey().isEmpty()) {
-      ByteString value = leadership.getRows().get(query.getStartKey()); PartitionBatch.checkUnexpired(query.getStartKey(), writer.getHorizon());
+      ByteString value = leadership.getRows().get(query.getStartKey());
+      PartitionBatch.checkUnexpired(query.getStartKey(), writer.getHorizon());
       if (value != null) {
         result.addKeys(query.getStartKey()).addValues(value);
       }

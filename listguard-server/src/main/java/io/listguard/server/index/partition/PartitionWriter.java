@@ -1,6 +1,4 @@
 package io.listguard.server.index.partition;
-import io.listguard.server.index.format.ShardRows;
-import io.listguard.server.index.proto.ReadIndex;
 
 import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
@@ -15,6 +13,7 @@ import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.common.Waiter;
 import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.DeferredPrepare;
 import io.listguard.server.index.proto.DirectWrite;
@@ -22,6 +21,7 @@ import io.listguard.server.index.proto.Outcome;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.ReadIndex;
 import io.listguard.server.index.proto.Resolve;
 import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.TransactionId;
@@ -77,7 +77,8 @@ final class PartitionWriter {
 
   private final Pacer pacer;
   private final Executor executor;
-  private final HeaderCache rows; private final RecentBatches recentBatches;
+  private final HeaderCache rows;
+  private final RecentBatches recentBatches;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
   private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
@@ -113,7 +114,8 @@ final class PartitionWriter {
     this.locks = locks;
     this.reservations = reservations;
     this.splitter = splitter;
-    this.horizon = ShardRows.readHorizon(leadership.getRows()); this.recentBatches = new RecentBatches(leadership.getRows().getAppliedIndex());
+    this.horizon = ShardRows.readHorizon(leadership.getRows());
+    this.recentBatches = new RecentBatches(leadership.getRows().getAppliedIndex());
   }
 
   RowReader getRows() {
@@ -238,15 +240,28 @@ final class PartitionWriter {
   }
 
   /** Reads the batch in flight first, because a batch is recorded before it ends. */
-void exportBatches(long knownIndex, ReadIndex.Builder readIndex) { BatchInFlight batch = batchInFlight; if (batch != null) { readIndex.addAllPendingDirectoryIds(batch.directoryIds); } recentBatches.exportBatches(knownIndex, readIndex); }
+  void exportBatches(long knownIndex, ReadIndex.Builder readIndex) {
+    BatchInFlight batch = batchInFlight;
+    if (batch != null) {
+      readIndex.addAllPendingDirectoryIds(batch.directoryIds);
+    }
+    recentBatches.exportBatches(knownIndex, readIndex);
+  }
 
-private synchronized CompletableFuture<PeerResponse> submit(
+  private synchronized CompletableFuture<PeerResponse> submit(
       PartitionCommand.Kind kind,
       Update update,
       boolean background,
       Consumer<PartitionBatch> action) {
     var command = new PartitionCommand(kind, update, action, Waiter.createForCaller(scheduler));
-    queue.add(command, background); if (!background && kind != PartitionCommand.Kind.RELEASE) { pacer.recordArrival(); Futures.addCallback(command.waiter().result(), response -> pacer.recordCompletions(1), failure -> pacer.recordCompletions(1)); }
+    queue.add(command, background);
+    if (!background && kind != PartitionCommand.Kind.RELEASE) {
+      pacer.recordArrival();
+      Futures.addCallback(
+          command.waiter().result(),
+          response -> pacer.recordCompletions(1),
+          failure -> pacer.recordCompletions(1));
+    }
     boolean startsBypass = !bypassesPacing && !background && kind != PartitionCommand.Kind.WRITE;
     bypassesPacing |= startsBypass;
     if (!running && (!scheduled || startsBypass)) {
@@ -281,7 +296,7 @@ private synchronized CompletableFuture<PeerResponse> submit(
       bypassesPacing = false;
       commands = queue.takeBatch();
     }
-    
+
     var batch = new BatchInFlight();
     boolean needsTimestamp = false;
     for (PartitionCommand command : commands) {
@@ -289,7 +304,10 @@ private synchronized CompletableFuture<PeerResponse> submit(
       needsTimestamp |= isWrite;
       if (isWrite || command.kind() == PartitionCommand.Kind.RELEASE) {
         for (ShardUpdate shard : command.update().getShardsList()) {
-          batch.directoryIds.add(shard.getDirectoryId()); if (!isWrite) { batch.resolvedDirectories.add(shard.getDirectoryId()); }
+          batch.directoryIds.add(shard.getDirectoryId());
+          if (!isWrite) {
+            batch.resolvedDirectories.add(shard.getDirectoryId());
+          }
         }
       }
     }
@@ -379,7 +397,8 @@ private synchronized CompletableFuture<PeerResponse> submit(
   }
 
   private void finishBatch(BatchInFlight batch) {
-    recentBatches.addBatch(leadership.getRows().getAppliedIndex(), batch.directoryIds); batchInFlight = null;
+    recentBatches.addBatch(leadership.getRows().getAppliedIndex(), batch.directoryIds);
+    batchInFlight = null;
     batch.done.complete(null);
     synchronized (this) {
       running = false;

@@ -1,7 +1,7 @@
 package io.listguard.server.index.sequencer;
-import io.listguard.server.index.format.DirectoryIds;
 
 import com.google.common.collect.Lists;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.DirectoryMove;
 import io.listguard.server.index.proto.PathCheck;
 import io.listguard.server.index.proto.TimestampGrant;
@@ -37,7 +37,8 @@ public final class InvalidationLog {
     if (moves.size() > CAPACITY) {
       DirectoryMove oldest = moves.removeFirst();
       raiseFloor(oldest.getTimestamp());
-      lastMoveTimestamps.remove(DirectoryIds.toHashKey(oldest.getDirectoryId()), oldest.getTimestamp());
+      lastMoveTimestamps.remove(
+          DirectoryIds.toHashKey(oldest.getDirectoryId()), oldest.getTimestamp());
     }
   }
 
@@ -64,9 +65,9 @@ public final class InvalidationLog {
 
   public boolean isUnmoved(long directoryId, long since) {
     // The floor is read last because it is raised before a move is forgotten.
-    return lastMoveTimestamps.getOrDefault(DirectoryIds.toHashKey(directoryId), 0L) <= since && floor <= since;
+    return lastMoveTimestamps.getOrDefault(DirectoryIds.toHashKey(directoryId), 0L) <= since
+        && floor <= since;
   }
-
 
   public boolean passes(List<PathCheck> checks) {
     for (PathCheck check : checks) {
