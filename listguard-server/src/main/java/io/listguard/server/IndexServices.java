@@ -22,6 +22,7 @@ import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
+import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.EnvelopeHandler;
 import io.listguard.server.rpc.RequestHandler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -165,7 +166,8 @@ public final class IndexServices implements AutoCloseable {
                           namespace.mutate(
                               request.getMutation(),
                               principal.getTokenId(),
-                              request.hasS3Client())),
+                              request.hasS3Client(),
+                              AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
           listings

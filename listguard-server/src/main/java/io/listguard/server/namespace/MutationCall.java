@@ -43,19 +43,10 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class MutationCall {
-  private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(4);
+
   private static final int MIN_ATTEMPT_COUNT = 4;
   private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_DELAY = Duration.ofMillis(100);
-
-  /** Half of what a client adds to its timeout, so that it gets a refusal in time. */
-  private static final Duration CONFLICT_TIMEOUT_PER_OPERAND = Duration.ofNanos(250_000);
-
-  /**
-   * A refusal ends a reservation, and the client's retry would get the lowest priority. So a
-   * waiting mutation uses most of the client's default timeout of 9 s.
-   */
-  private static final Duration RESERVATION_TIMEOUT_EXTENSION = Duration.ofSeconds(3);
 
   /** Each poll of a waiting batch sends a hash of every name. */
   private static final Duration MAX_DELAY_PER_OPERAND = Duration.ofNanos(5_000);
@@ -73,6 +64,7 @@ final class MutationCall {
   private final SlotKey firstSlot;
   private final ByteString resultKey;
   private final long startNanos;
+  private final Duration conflictTimeout;
   private final boolean isLargeBatch;
   private boolean needsReservation;
   private int attemptCount;
@@ -85,7 +77,9 @@ final class MutationCall {
       NamespaceService namespace,
       NamespaceListener listener,
       MutationRequest request,
-      MutationPlanner.Caller caller) {
+      MutationPlanner.Caller caller,
+      Duration conflictTimeout) {
+    this.conflictTimeout = conflictTimeout;
     this.scheduler = scheduler;
     this.namespace = namespace;
     this.listener = listener;
@@ -142,21 +136,13 @@ final class MutationCall {
         && step.request().getMarkerPolicy() == Delete.MarkerPolicy.NO_MARKER;
   }
 
-  private Duration getConflictTimeout() {
-    return CONFLICT_TIMEOUT.plus(CONFLICT_TIMEOUT_PER_OPERAND.multipliedBy(operands.size()));
-  }
-
   private CompletableFuture<Response> retryConflicts(CompletableFuture<Response> attempt) {
     return Futures.recover(
         attempt,
         ConflictException.class,
         conflict -> {
-          Duration timeout =
-              needsReservation
-                  ? getConflictTimeout().plus(RESERVATION_TIMEOUT_EXTENSION)
-                  : getConflictTimeout();
           if (++attemptCount >= MIN_ATTEMPT_COUNT
-              && scheduler.nanoTime() - startNanos > timeout.toNanos()) {
+              && scheduler.nanoTime() - startNanos > conflictTimeout.toNanos()) {
             throw new RequestException(
                 ErrorCode.OVERLOADED,
                 "Contention on "
@@ -238,7 +224,7 @@ final class MutationCall {
                       isLargeBatch ? Reservation.Mode.EXCLUSIVE : Reservation.Mode.SHARED,
                       slots,
                       timestamp,
-                      getConflictTimeout().multipliedBy(2));
+                      conflictTimeout);
               return reservation;
             });
   }

@@ -142,14 +142,15 @@ public final class NamespaceService {
             });
   }
 
-  /** Applies a mutation at most once. {@code principal} names the authenticated caller. */
-  public CompletableFuture<MutationResponse> mutate(MutationRequest request, String principal) {
-    return mutate(request, principal, /* fromGateway= */ false);
-  }
-
-  /** With {@code fromGateway}, a delete is subject to {@link ProtectedPaths#checkS3Delete}. */
+  /**
+   * Applies a mutation at most once.
+   *
+   * @param principal names the authenticated caller
+   * @param fromGateway whether a delete is subject to {@link ProtectedPaths#checkS3Delete}
+   * @param conflictTimeout how long conflicts are retried before the result is {@code OVERLOADED}
+   */
   public CompletableFuture<MutationResponse> mutate(
-      MutationRequest request, String principal, boolean fromGateway) {
+      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
     Supplier<CompletableFuture<MutationResponse>> call =
         () ->
             new MutationCall(
@@ -157,7 +158,8 @@ public final class NamespaceService {
                     this,
                     listener,
                     request,
-                    new MutationPlanner.Caller(principal, fromGateway))
+                    new MutationPlanner.Caller(principal, fromGateway),
+                    conflictTimeout)
                 .run();
     return request.hasBatch()
         ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)

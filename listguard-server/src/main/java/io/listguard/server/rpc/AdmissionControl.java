@@ -1,5 +1,6 @@
 package io.listguard.server.rpc;
 
+import com.google.common.collect.Comparators;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.Principal;
@@ -19,7 +20,7 @@ import java.util.concurrent.Executor;
  */
 public final class AdmissionControl implements RequestHandler {
   /** Bounds the work that is done for callers that have disconnected. */
-  private static final int MAX_QUEUE_TIMEOUT_MILLIS = 15_000;
+  private static final Duration MAX_QUEUE_TIMEOUT = Duration.ofSeconds(15);
 
   private final Map<Request.BodyCase, RequestLimiter> limiters =
       new EnumMap<>(Request.BodyCase.class);
@@ -37,13 +38,15 @@ public final class AdmissionControl implements RequestHandler {
   public CompletableFuture<RpcMessage<Response>> handle(
       Principal principal, RpcMessage<Request> request) {
     return Objects.requireNonNull(limiters.get(request.message().getBodyCase()))
-        .runRequest(getQueueTimeout(request.message()), () -> next.handle(principal, request));
+        .runRequest(
+            Comparators.min(getWaitTimeout(request.message()), MAX_QUEUE_TIMEOUT),
+            () -> next.handle(principal, request));
   }
 
-  private static Duration getQueueTimeout(Request request) {
-    return Duration.ofMillis(
-        request.hasQueueTimeoutMillis()
-            ? Math.min(request.getQueueTimeoutMillis(), MAX_QUEUE_TIMEOUT_MILLIS)
-            : MAX_QUEUE_TIMEOUT_MILLIS);
+  /** Returns how long {@code request} may wait, so that a refusal still reaches its client. */
+  public static Duration getWaitTimeout(Request request) {
+    return request.hasQueueTimeoutMillis()
+        ? Duration.ofMillis(request.getQueueTimeoutMillis())
+        : MAX_QUEUE_TIMEOUT;
   }
 }

@@ -289,7 +289,11 @@ class LargeBatchTest extends NamespaceFixture<LargeBatchTest.Services> implement
   }
 
   private CompletableFuture<MutationResponse> send(int nodeId, MutationRequest request) {
-    return cluster.getNode(nodeId).services().namespace().mutate(request, PRINCIPAL);
+    return cluster
+        .getNode(nodeId)
+        .services()
+        .namespace()
+        .mutate(request, PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT);
   }
 
   /** Moves all files of /a but the last. */

@@ -55,7 +55,10 @@ class ProtectedPathsTest {
 
     void deleteThroughGateway(String path) {
       MutationRequest request = createRequest(createDelete(path));
-      awaitCall(node -> node.namespace().mutate(request, PRINCIPAL, /* fromGateway= */ true));
+      awaitCall(
+          node ->
+              node.namespace()
+                  .mutate(request, PRINCIPAL, /* fromGateway= */ true, CONFLICT_TIMEOUT));
     }
   }
 
@@ -137,7 +140,14 @@ class ProtectedPathsTest {
               .sleepRandomly()
               .thenCompose(
                   unused ->
-                      cluster.callWithRetries(node -> node.namespace().mutate(request, "test")))
+                      cluster.callWithRetries(
+                          node ->
+                              node.namespace()
+                                  .mutate(
+                                      request,
+                                      NamespaceFixture.PRINCIPAL,
+                                      /* fromGateway= */ false,
+                                      NamespaceFixture.CONFLICT_TIMEOUT)))
               .handle((unused, failure) -> failure == null);
 
       assertThat(cluster.world.await(isProtected))

@@ -32,6 +32,9 @@ import java.util.function.Function;
 public abstract class NamespaceFixture<S extends NamespaceFixture.NamespaceProvider> {
   public static final String PRINCIPAL = "test";
 
+  /** That of a client with the default timeout. */
+  public static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(6);
+
   /** The services of one node. */
   public interface NamespaceProvider {
     NamespaceService namespace();
@@ -133,6 +136,9 @@ public abstract class NamespaceFixture<S extends NamespaceFixture.NamespaceProvi
         .getRequestIdBuilder()
         .setTimestamp(awaitCall(node -> node.namespace().getIndex().takeTimestamp()))
         .setRandomLow(world.getRandom().nextLong());
-    awaitCall(node -> node.namespace().mutate(request.build(), PRINCIPAL));
+    awaitCall(
+        node ->
+            node.namespace()
+                .mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));
   }
 }
