@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.GlobExpander;
@@ -31,6 +32,8 @@ record GlobSearch(
     ListGuardFileSystem fileSystem, StatusFactory statuses, FileSystem.Statistics statistics) {
   /** Two groups are in flight, so that the index serves one while the caller decodes the other. */
   private static final int READS_PER_GROUP = 128;
+
+  private static final Pattern SINGLE_STAR = Pattern.compile("[\\w.=-]*\\*[\\w.=-]*");
 
   /** Returns the sorted matches, or null if there are none and {@code pattern} is a plain path. */
   FileStatus @Nullable [] findMatches(Path pattern, PathFilter filter) throws IOException {
@@ -49,7 +52,8 @@ record GlobSearch(
         if (glob.hasPattern()) {
           hasWildcard = true;
           boolean matchesFiles = !components.hasNext();
-          PathFilter names = component.equals("*") ? path -> true : glob;
+          PathFilter names =
+              SINGLE_STAR.matcher(component).matches() ? createAffixFilter(component) : glob;
           listed =
               listChildren(
                   paths,
@@ -70,6 +74,18 @@ record GlobSearch(
     return matches.isEmpty() && !hasWildcard
         ? null
         : matches.stream().sorted().toArray(FileStatus[]::new);
+  }
+
+  /** Matches a {@link #SINGLE_STAR} pattern without Hadoop's slower regular expression. */
+  static PathFilter createAffixFilter(String pattern) {
+    String prefix = pattern.substring(0, pattern.indexOf('*'));
+    String suffix = pattern.substring(prefix.length() + 1);
+    return path -> {
+      String name = path.getName();
+      return name.length() >= pattern.length() - 1
+          && name.startsWith(prefix)
+          && name.endsWith(suffix);
+    };
   }
 
   private List<FileStatus> listChildren(List<Path> paths, Predicate<FileStatus> filter)
