@@ -87,6 +87,8 @@ public enum ProcessRole {
     if (this == INDEX) {
       // Evicted listing blocks accumulate up to this limit, whose default grows with the heap.
       options.add("-XX:MaxDirectMemorySize=2g");
+      // What survives one collection is mostly cached (journal/255-collectors.md).
+      options.add("-XX:MaxTenuringThreshold=1");
     }
     if (this == GATEWAY) {
       // In smaller regions, each 1 MiB transfer buffer would be a humongous object.
