@@ -145,11 +145,8 @@ final class MutationCall {
               && scheduler.nanoTime() - startNanos > conflictTimeout.toNanos()) {
             throw new RequestException(
                 ErrorCode.OVERLOADED,
-                "Contention on "
-                    + operands.get(0).path()
-                    + " ("
-                    + conflict.getMessage()
-                    + "); retry later");
+                "Contention on %s: %d attempts conflicted, and nothing was changed; retry later (%s)"
+                    .formatted(operands.get(0).path(), attemptCount, conflict.getMessage()));
           }
           needsReservation |= conflict.isNameReserved();
           CompletableFuture<Void> delay =

@@ -99,7 +99,7 @@ final class LockTable {
       }
       for (SlotUpdate slot : shard.getSlotsList()) {
         if (locks.names.containsKey(slot.getName())) {
-          throw new ConflictException("A name is locked");
+          throw new ConflictException("Another transaction has locked '" + slot.getName() + "'");
         }
       }
     }

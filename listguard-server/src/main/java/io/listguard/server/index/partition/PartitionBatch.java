@@ -206,7 +206,8 @@ final class PartitionBatch {
     boolean repeated =
         state.writeTimestamp != 0 && (state.writeTimestamp == timestamp || update.hasEmptySince());
     if (!holds || repeated) {
-      throw new ConflictException("A name has changed");
+      throw new ConflictException(
+          "Another write changed '" + update.getName() + "' to version " + state.slot.getVersion());
     }
   }
 
