@@ -229,7 +229,7 @@ public final class IndexNode {
         new PathWatcher(
             scheduler,
             services.getNamespace()::lookUp,
-            peers,
+            peers::sendRequest,
             () ->
                 Sets.difference(
                     getPeerAddresses().keySet(), Set.of(settings.get(NodeSettings.NODE_ID))));

@@ -289,7 +289,7 @@ public final class ClientCostBench {
 
   private void measureWriters() throws Exception {
     createSizeClasses(2);
-    // Thousands of threads that load the same classes at once stall the JVM for minutes.
+    // A cold JVM stalled under all writers at once (journal/236-client-latency.md).
     for (int callerCount : List.of(1, 16, 256)) {
       ClosedLoop.runAll(
           callerCount,

@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
@@ -32,11 +33,16 @@ import java.util.function.Supplier;
  * finds.
  */
 public final class PathWatcher {
+  /** Calls the peer handler of another node. */
+  public interface PeerSender {
+    CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout);
+  }
+
   private record WatchKey(String prefix, long watchId) {}
 
   private final Scheduler scheduler;
   private final Function<NamespacePath, CompletableFuture<Entry>> lookup;
-  private final PeerChannels peers;
+  private final PeerSender peers;
   private final Supplier<Collection<Integer>> otherNodeIds;
   private final Map<NamespacePath, CompletableFuture<Boolean>> rounds = new ConcurrentHashMap<>();
   private final AtomicLong lastWatchId = new AtomicLong();
@@ -47,7 +53,7 @@ public final class PathWatcher {
   public PathWatcher(
       Scheduler scheduler,
       Function<NamespacePath, CompletableFuture<Entry>> lookup,
-      PeerChannels peers,
+      PeerSender peers,
       Supplier<Collection<Integer>> otherNodeIds) {
     this.scheduler = scheduler;
     this.lookup = lookup;
@@ -114,7 +120,7 @@ public final class PathWatcher {
   }
 
   private CompletableFuture<Boolean> watchLocally(NamespacePath path) {
-    var key = new WatchKey(path.toPrefix(), lastWatchId.incrementAndGet());
+    var key = new WatchKey(path + "/", lastWatchId.incrementAndGet());
     var watch = new CompletableFuture<Boolean>();
     watches.put(key, watch);
     Scheduler.Timer expiry =
@@ -137,7 +143,7 @@ public final class PathWatcher {
   /** Signals the watches at or under any path of {@code mutation}. */
   private void signalWatches(Request mutation) {
     if (!watches.isEmpty()) {
-      Rights.getPaths(mutation).forEach(path -> signalPrefix(NamespacePath.parse(path).toPrefix()));
+      Rights.getPaths(mutation).forEach(path -> signalPrefix(path + "/"));
     }
   }
 

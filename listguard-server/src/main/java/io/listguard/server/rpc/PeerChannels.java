@@ -162,7 +162,7 @@ public final class PeerChannels implements PeerTransport {
         .thenApply(Response::getAdmin);
   }
 
-  CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout) {
+  public CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout) {
     return send(new Route(nodeId, null), RpcService.CLIENT, request, Response.parser(), timeout)
         .thenApply(
             response -> {
