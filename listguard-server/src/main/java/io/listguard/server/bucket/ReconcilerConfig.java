@@ -28,6 +28,7 @@ public record ReconcilerConfig(
     int maxStoreRequests,
     int maxDirectoryRate,
     int maxImportScans,
+    int maxImportEntries,
     long maxSingleCopyBytes,
     List<NamespacePath> exclusivePaths) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
@@ -100,6 +101,13 @@ public record ReconcilerConfig(
           1,
           1024,
           "The number of directories that one node imports at a time. Each holds up to 8,000 keys in memory.");
+  private static final Setting<Integer> MAX_IMPORT_ENTRIES =
+      Setting.ofInt(
+          "reconciler.max-import-entries",
+          8000,
+          1,
+          1_000_000,
+          "The number of imported entries that one node commits at a time. More import faster, and delay clients longer.");
   private static final Setting<Long> MAX_SINGLE_COPY_SIZE =
       Setting.ofSize(
           "reconciler.max-single-copy-size",
@@ -125,6 +133,7 @@ public record ReconcilerConfig(
           MAX_STORE_REQUESTS,
           MAX_DIRECTORY_RATE,
           MAX_IMPORT_SCANS,
+          MAX_IMPORT_ENTRIES,
           MAX_SINGLE_COPY_SIZE,
           EXCLUSIVE_PATHS);
 
@@ -146,6 +155,7 @@ public record ReconcilerConfig(
         settings.get(MAX_STORE_REQUESTS),
         settings.get(MAX_DIRECTORY_RATE),
         settings.get(MAX_IMPORT_SCANS),
+        settings.get(MAX_IMPORT_ENTRIES),
         Math.max(
             ObjectStore.MIN_PART_BYTES,
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),

@@ -138,7 +138,25 @@ public record ImportScanner(
                       // The new shards have no history against which to check an earlier listing.
                       .thenCompose(
                           split -> split ? listBatch(firstRequest) : completedFuture(batch)))
-          .thenCompose(batch -> importBatches(batch, 1));
+          .thenCompose(
+              batch ->
+                  recordStart(batch.since())
+                      .thenComposeAsync(unused -> importBatches(batch, 1), scheduler));
+    }
+
+    private CompletableFuture<Void> recordStart(long since) {
+      if (task.getScanStartTimestamp() != 0) {
+        return completedFuture(null);
+      }
+      task.setScanStartTimestamp(since);
+      if (!merged || !isRequested()) {
+        return completedFuture(null);
+      }
+      return index
+          .getDirectories()
+          .scanPage(task.getDirectoryId(), /* tombstones= */ false, "", 1, since)
+          .thenAccept(
+              page -> task.setOnlyNewFiles(page.slots().isEmpty() && page.resumeAfter() == null));
     }
 
     /** Imports {@code batch} and its successors. Each is listed while its predecessor commits. */
@@ -177,12 +195,16 @@ public record ImportScanner(
      * replica never catches up. A prefix lock does not wait, because it blocks copies.
      */
     private CompletableFuture<Void> awaitSnapshotTransfers() {
-      boolean requested = Table.IMPORT.contains(row.address().key());
+
       return Futures.repeatWhile(
           () ->
-              requested && index.isSendingSnapshot()
+              isRequested() && index.isSendingSnapshot()
                   ? scheduler.sleep(SNAPSHOT_POLL_INTERVAL).thenApply(unused -> true)
                   : completedFuture(false));
+    }
+
+    private boolean isRequested() {
+      return Table.IMPORT.contains(row.address().key());
     }
 
     private CompletableFuture<Void> importBatch(Batch batch) {
@@ -193,8 +215,8 @@ public record ImportScanner(
       if (!lastKey.isEmpty()) {
         task.setResumeAfter(lastKey.substring(prefix.length()));
       }
-      if (task.getScanStartTimestamp() == 0) {
-        task.setScanStartTimestamp(batch.since());
+      if (children.values().stream().anyMatch(Entry::hasDirectory)) {
+        task.clearOnlyNewFiles();
       }
       task.setScannedKeyCount(task.getScannedKeyCount() + listing.getKeyCount());
       return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))

@@ -271,14 +271,17 @@ public record Importer(
   }
 
   private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
-    long scanStartTimestamp = row.parse(ImportTask.parser()).getScanStartTimestamp();
+    ImportTask task = row.parse(ImportTask.parser());
+    if (task.getOnlyNewFiles()) {
+      return deleteTask(row);
+    }
     return views
         .scanSlots(
             view.directory().getId(),
             /* tombstones= */ false,
             page ->
                 directChanges
-                    .queueSuspects(view, page, scanStartTimestamp)
+                    .queueSuspects(view, page, task.getScanStartTimestamp())
                     .thenCompose(
                         unused ->
                             passToSubdirectories(

@@ -81,9 +81,6 @@ public final class Reconciler implements AutoCloseable {
   private static final int MAX_CONCURRENT_DIRECTORIES = 64;
   private static final int MAX_CONCURRENT_SCANS = 16;
 
-  /** Bounds the entries that imports are committing, and so the delay of foreground writes. */
-  private static final int MAX_ADOPTIONS_IN_FLIGHT = 8000;
-
   private final Scheduler scheduler;
   private final ReconcilerConfig config;
   private final NamespaceService namespace;
@@ -171,7 +168,7 @@ public final class Reconciler implements AutoCloseable {
             rowFinder,
             monitor,
             new OwnershipObjects(scheduler, config, store, probe));
-    var adoptionLimiter = new ConcurrencyLimiter(scheduler, MAX_ADOPTIONS_IN_FLIGHT);
+    var adoptionLimiter = new ConcurrencyLimiter(scheduler, config.maxImportEntries());
     importer =
         new Importer(
             scheduler,

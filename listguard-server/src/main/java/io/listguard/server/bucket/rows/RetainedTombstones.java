@@ -7,7 +7,9 @@ import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +112,28 @@ public record RetainedTombstones(Index index, RowFinder rows) {
 
   public CompletableFuture<Multimap<String, RetainedTombstone>> findObjects(
       Collection<String> keys) {
-    return findAll(keys, rows.rowKeys()::locateRetainedObject);
+    if (keys.size() < RowFinder.MIN_RANGE_CHECK_KEY_COUNT || !areSiblingFiles(keys)) {
+      return findAll(keys, rows.rowKeys()::locateRetainedObject);
+    }
+    // The rows of siblings are adjacent and rare, so most pages need only two row keys.
+    return rows.isRangeEmpty(
+            rows.rowKeys().locateRetainedObject(Collections.min(keys, Rows::compareText)),
+            rows.rowKeys().locateRetainedAtPath(Collections.max(keys, Rows::compareText)))
+        .thenCompose(
+            empty ->
+                empty
+                    ? CompletableFuture.completedFuture(ImmutableListMultimap.of())
+                    : findAll(keys, rows.rowKeys()::locateRetainedObject));
+  }
+
+  private static boolean areSiblingFiles(Collection<String> keys) {
+    String prefix = ReconcilerKeys.getParentPrefix(keys.iterator().next());
+    return keys.stream()
+        .allMatch(
+            key ->
+                key.length() > prefix.length()
+                    && key.startsWith(prefix)
+                    && key.indexOf('/', prefix.length()) < 0);
   }
 
   public CompletableFuture<Multimap<String, RetainedTombstone>> findPrefixes(

@@ -2,7 +2,6 @@ package io.listguard.server.bucket.rows;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -40,7 +39,7 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
   private static final int PAGE_SIZE = 4096;
 
   /** Fewer keys than this are read one by one, because their range may span many delete markers. */
-  private static final int MIN_RANGE_CHECK_KEY_COUNT = 32;
+  public static final int MIN_RANGE_CHECK_KEY_COUNT = 32;
 
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -118,20 +117,26 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
     return Futures.mapAll(
             groups.entrySet(),
             group -> {
-              Collection<ByteString> keys =
-                  Collections2.transform(group.getValue().values(), RowAddress::key);
-              Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-              RowQuery span =
-                  createRangeQuery(
-                      Collections.min(keys, order), getSuccessor(Collections.max(keys, order)), 1);
-              return runQueries(group.getKey(), List.of(span))
+              Collection<RowAddress> addresses = group.getValue().values();
+              Comparator<RowAddress> order =
+                  Comparator.comparing(
+                      RowAddress::key, ByteString.unsignedLexicographicalComparator());
+              return isRangeEmpty(
+                      Collections.min(addresses, order), Collections.max(addresses, order))
                   .thenCompose(
-                      results ->
-                          results.get(0).isEmpty()
+                      empty ->
+                          empty
                               ? completedFuture(Map.<T, StoredRow>of())
                               : findRows(group.getValue().keySet(), locator));
             })
         .thenApply(RowFinder::mergeMaps);
+  }
+
+  /** Returns whether no row exists from {@code first} through {@code last}, in their partition. */
+  public CompletableFuture<Boolean> isRangeEmpty(RowAddress first, RowAddress last) {
+    RowQuery span = createRangeQuery(first.key(), getSuccessor(last.key()), 1);
+    return runQueries(first.partition(), List.of(span))
+        .thenApply(results -> results.get(0).isEmpty());
   }
 
   /** Finds the ownership row of each item's object: in its likely partition, or else in any. */

@@ -5,6 +5,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.format.UpdatePacker;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.DeferredPrepare;
 import io.listguard.server.index.proto.Outcome;
@@ -76,7 +77,10 @@ final class TwoPhaseCommit {
                     Prepare.newBuilder()
                         .setTransactionId(id)
                         .setChunkIndex(chunkCounts.merge(entry.getKey(), 1, Integer::sum))
-                        .setUpdate(remaining.next())
+                        .setUpdate(
+                            background
+                                ? UpdatePacker.packUpdate(remaining.next())
+                                : remaining.next())
                         .setTimeoutMillis(timeoutMillis)
                         .setDeferrable(deferrable)
                         .setCoordinatorNodeId(partitions.getNodeId());

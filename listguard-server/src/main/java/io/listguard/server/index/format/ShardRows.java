@@ -97,7 +97,15 @@ public final class ShardRows {
           Table.HISTORY.newKey().add(bucket).add(directoryId).add(after + 1).build(),
           Table.HISTORY.newKey().add(bucket).add(directoryId).add(through + 1).build(),
           row -> {
-            visitor.visit(Rows.getNumber(row.key(), 2), Rows.getText(row.key(), 3), row.value());
+            long timestamp = Rows.getNumber(row.key(), 2);
+            String name = Rows.getText(row.key(), 3);
+            if (name.startsWith(HistoryWriter.RUN_PREFIX)) {
+              RowBlocks.visitEntries(
+                  row.value(),
+                  entry -> visitor.visit(timestamp, entry.getName(), ByteString.EMPTY));
+            } else {
+              visitor.visit(timestamp, name, row.value());
+            }
             return true;
           });
     }

@@ -25,7 +25,10 @@ public enum Table {
   ENTRY(19),
   /** (directory id, name) to a Slot that holds a tombstone. */
   TOMBSTONE(20),
-  /** (time bucket, directory id, timestamp, name) to the Slot that the write replaced. */
+  /**
+   * (time bucket, directory id, timestamp, name) to the Slot that the write replaced. See {@link
+   * HistoryWriter}.
+   */
   HISTORY(21),
   /** (timestamp, directory id): headers to remove when the horizon passes. */
   DROPPED_SHARD(22),

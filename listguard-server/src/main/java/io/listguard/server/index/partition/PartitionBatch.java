@@ -7,6 +7,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.format.BufferedRows;
+import io.listguard.server.index.format.HistoryWriter;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.SlotKey;
@@ -85,13 +86,12 @@ final class PartitionBatch {
     apply(write.getUpdate(), timestamp);
   }
 
-  void prepare(Prepare prepare, long nowNanos) {
+  void prepare(Prepare prepare, Prepare packed, long nowNanos) {
     check(prepare.getUpdate(), prepare.getTransactionId());
     locks.lock(prepare, nowNanos);
     prepares.add(prepare);
     rows.put(
-        getPreparedKey(prepare.getTransactionId(), prepare.getChunkIndex()),
-        prepare.toByteString());
+        getPreparedKey(prepare.getTransactionId(), prepare.getChunkIndex()), packed.toByteString());
   }
 
   /** Returns the accepted prepares, in order. */
@@ -226,12 +226,15 @@ final class PartitionBatch {
     long directoryId = shard.getDirectoryId();
     ShardHeader.Builder header = getHeader(directoryId);
     boolean changed = shard.getMarkImported() || shard.getSplitInto() > 0;
+    var history = new HistoryWriter(rows.getWrites(), directoryId, writeTimestamp);
     for (SlotUpdate slot : shard.getSlotsList()) {
       if (slot.hasWrite()) {
-        header.setSlotCount(header.getSlotCount() + writeSlot(directoryId, slot, writeTimestamp));
+        header.setSlotCount(
+            header.getSlotCount() + writeSlot(directoryId, slot, writeTimestamp, history));
         changed |= !slot.getUnrecorded();
       }
     }
+    history.flushInsertions();
     if (shard.getMarkImported() && header.getImportTimestamp() == 0) {
       header.setImportTimestamp(writeTimestamp);
     }
@@ -250,7 +253,8 @@ final class PartitionBatch {
   }
 
   /** Returns the change in the shard's slot count. */
-  private int writeSlot(long directoryId, SlotUpdate update, long writeTimestamp) {
+  private int writeSlot(
+      long directoryId, SlotUpdate update, long writeTimestamp, HistoryWriter history) {
     String name = update.getName();
     SlotState state = getSlot(directoryId, name);
     Slot replaced = state.slot;
@@ -259,8 +263,7 @@ final class PartitionBatch {
     boolean occupied = ShardRows.isOccupied(slot);
     RowBatch writes = rows.getWrites();
     if (!update.getUnrecorded()) {
-      writes.put(
-          ShardRows.getHistoryKey(directoryId, writeTimestamp, name), replaced.toByteString());
+      history.recordWrite(name, replaced);
     }
     if (wasOccupied && replaced.getStateCase() != slot.getStateCase()) {
       writes.delete(ShardRows.newSlotKey(replaced.hasTombstone(), directoryId).add(name).build());

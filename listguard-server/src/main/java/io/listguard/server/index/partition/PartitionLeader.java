@@ -16,6 +16,7 @@ import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.format.UpdatePacker;
 import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
@@ -84,7 +85,9 @@ public final class PartitionLeader {
             preparedKeys.build(),
             preparedKeys.buildPrefixEnd(),
             row -> {
-              locks.lock(Rows.parse(Prepare.parser(), row.value()), scheduler.nanoTime());
+              locks.lock(
+                  UpdatePacker.unpackPrepare(Rows.parse(Prepare.parser(), row.value())),
+                  scheduler.nanoTime());
               return true;
             });
   }

@@ -15,6 +15,7 @@ import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.format.UpdatePacker;
 import io.listguard.server.index.proto.DeferredPrepare;
 import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.Outcome;
@@ -142,7 +143,12 @@ final class PartitionWriter {
         });
   }
 
-  synchronized CompletableFuture<PeerResponse> prepare(Prepare prepare, boolean background) {
+  CompletableFuture<PeerResponse> prepare(Prepare packed, boolean background) {
+    return submitPrepare(UpdatePacker.unpackPrepare(packed), packed, background);
+  }
+
+  private synchronized CompletableFuture<PeerResponse> submitPrepare(
+      Prepare prepare, Prepare packed, boolean background) {
     boolean deferrable =
         prepare.getDeferrable()
             && deferredPrepares.hasCapacity(1)
@@ -156,7 +162,7 @@ final class PartitionWriter {
         background,
         batch -> {
           reservations.checkUnreserved(prepare.getUpdate());
-          batch.prepare(prepare, scheduler.nanoTime());
+          batch.prepare(prepare, packed, scheduler.nanoTime());
         });
   }
 
