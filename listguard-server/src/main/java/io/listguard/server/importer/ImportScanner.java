@@ -7,7 +7,6 @@ import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
-import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
@@ -35,7 +34,6 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +104,7 @@ public record ImportScanner(
     private final long cutoff;
     private final Consumer<Transaction> precondition;
     private final ListRequest firstRequest;
+    private BatchLister lister;
     private StoredRow row;
 
     ImportScan(
@@ -124,20 +123,29 @@ public record ImportScanner(
       firstRequest =
           ListRequest.ofDirectory(prefix)
               .withStartAfter(resumeAfter.isEmpty() ? "" : prefix + resumeAfter);
+      lister = createLister();
+    }
+
+    private BatchLister createLister() {
+      return new BatchLister(probe::listPage, firstRequest, MAX_PAGES_PER_BATCH);
+    }
+
+    private CompletableFuture<Batch> restartListing() {
+      lister = createLister();
+      return listBatch();
     }
 
     CompletableFuture<Optional<StoredRow>> run() {
       if (!StoreProbe.isWithinKeyLimit(prefix)) {
         return completedFuture(Optional.of(row));
       }
-      return listBatch(firstRequest)
+      return listBatch()
           .thenCompose(
               batch ->
                   index
                       .splitIfLarge(task.getDirectoryId(), batch.listing().getKeyCount())
                       // The new shards have no history against which to check an earlier listing.
-                      .thenCompose(
-                          split -> split ? listBatch(firstRequest) : completedFuture(batch)))
+                      .thenCompose(split -> split ? restartListing() : completedFuture(batch)))
           .thenCompose(
               batch ->
                   recordStart(batch.since())
@@ -161,33 +169,22 @@ public record ImportScanner(
 
     /** Imports {@code batch} and its successors. Each is listed while its predecessor commits. */
     private CompletableFuture<Optional<StoredRow>> importBatches(Batch batch, int batchNumber) {
-      String token = batch.listing().nextContinuationToken();
-      if (token == null) {
+      if (batch.listing().nextContinuationToken() == null) {
         return importBatch(batch).thenCompose(unused -> finishScan());
       }
       if (batchNumber == MAX_BATCHES_PER_RUN) {
         return importBatch(batch).thenApply(unused -> Optional.empty());
       }
-      CompletableFuture<Batch> nextBatch = listBatch(firstRequest.withContinuationToken(token));
+      CompletableFuture<Batch> nextBatch = listBatch();
       return importBatch(batch)
           .thenCompose(unused -> nextBatch)
           .thenComposeAsync(next -> importBatches(next, batchNumber + 1), scheduler);
     }
 
-    private CompletableFuture<Batch> listBatch(ListRequest request) {
-      List<ListPage> pages = new ArrayList<>();
+    private CompletableFuture<Batch> listBatch() {
       return awaitSnapshotTransfers()
           .thenCompose(unused -> index.takeTimestamp())
-          .thenCompose(
-              since ->
-                  ListPages.visit(
-                          probe::listPage,
-                          request,
-                          page -> {
-                            pages.add(page);
-                            return completedFuture(pages.size() < MAX_PAGES_PER_BATCH);
-                          })
-                      .thenApply(unused -> new Batch(ListPage.concatenate(pages), since)));
+          .thenCompose(since -> lister.readBatch().thenApply(listing -> new Batch(listing, since)));
     }
 
     /**
