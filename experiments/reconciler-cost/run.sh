@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Counts the index's work over the life of 200,000 files (journal/072), on the simulated cluster of
 # the reconciler's tests with 18 partitions and 90 s of lag.
-# Usage: run.sh CLASS_DIRECTORY, which is the output of "bin/simulate --build" at any commit.
+# Usage: run.sh CLASS_DIRECTORY, which is the output of "bin/simulate --build" of this checkout.
+# With COUNT_TABLES=1 it also counts by table, which inflates the CPU time.
 set -euo pipefail
 
 here=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
@@ -13,8 +14,9 @@ count=io.listguard.server.reconciler.ReconcilerCost.count
 sed -e 's/PARTITION_COUNT = 3/PARTITION_COUNT = 18/' \
   -e "s/transactions().handle(request)/transactions().handle(${count}Request(request))/" \
   "$tests/testing/SimulatedCluster.java" > "$output_directory/SimulatedCluster.java"
-sed -e "s/return rows.get(key)/${count}Event(\"point reads\", 1); &/" \
-  -e "s/if (!visitor.test(/${count}Event(\"scanned rows\", 1); &/" \
+sed -e "s/return rows.get(key)/${count}Access(\"point reads\", key); &/" \
+  -e "s/if (!visitor.test(/${count}Access(\"scanned rows\", row.getKey()); &/" \
+  -e "s/for (Map.Entry<ByteString/${count}Access(\"scans\", startKey); &/" \
   "$tests/testing/MemoryRows.java" > "$output_directory/MemoryRows.java"
 sed -e 's/LAG = Duration.ofSeconds(4)/LAG = Duration.ofSeconds(90)/' \
   -e 's/REQUEST = Duration.ofSeconds(1)/REQUEST = Duration.ofSeconds(30)/' \
