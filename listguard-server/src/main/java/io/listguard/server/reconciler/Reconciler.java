@@ -199,8 +199,6 @@ public final class Reconciler implements AutoCloseable {
 
   public void start() {
     var scanLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS);
-    // The walks of renamed directories wait for the store, so they have permits of their own.
-    var walkLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS);
     var writer =
         new ObjectWriter(scheduler, store, ownership::limitDeadline, config.maxSingleCopyBytes());
     var sender =
@@ -223,22 +221,19 @@ public final class Reconciler implements AutoCloseable {
     var relocator =
         new Relocator(scheduler, config, index, recorder, rowFinder, views, probe, clock, sender);
     var moves =
-        new MovedDirectoryWalker(
+        new SubtreeWalker(
             scheduler,
             config,
-            index,
-            recorder,
-            views,
-            new SubtreeWalker(scheduler, config, index, rowFinder, views, walkLimiter),
-            relocator);
-    var purger =
-        new DirectoryPurger(
-            index,
-            rowKeys,
-            recorder,
             rowFinder,
-            retainedTombstones,
-            new SubtreeWalker(scheduler, config, index, rowFinder, views, scanLimiter));
+            monitor,
+            new MovedDirectoryWalker(scheduler, config, index, recorder, views, relocator));
+    var purges =
+        new SubtreeWalker(
+            scheduler,
+            config,
+            rowFinder,
+            monitor,
+            new DirectoryPurger(index, rowKeys, recorder, rowFinder, retainedTombstones, views));
     var slots =
         new SlotTaskRunner(
             scheduler,
@@ -274,8 +269,8 @@ public final class Reconciler implements AutoCloseable {
     Map<WorkQueue, WorkScanner.Handler> handlers = new EnumMap<>(WorkQueue.class);
     handlers.put(WorkQueue.PREFIX_LOCKS, rows -> importer.runImports(rows, scanLimiter));
     handlers.put(WorkQueue.IMPORTS, importer.createHandler(periodic::leadsPartition));
-    handlers.put(WorkQueue.MOVED_DIRECTORIES, moves::walkMoved);
-    handlers.put(WorkQueue.DELETED_DIRECTORIES, purger::purgeDeleted);
+    handlers.put(WorkQueue.MOVED_DIRECTORIES, moves::startTasks);
+    handlers.put(WorkQueue.DELETED_DIRECTORIES, purges::startTasks);
     handlers.put(WorkQueue.SLOT_TASKS, slots::runTasks);
     handlers.put(WorkQueue.CLAIMS, claims::resolveClaims);
     handlers.put(WorkQueue.RELEASED_OBJECTS, deleteReleased);

@@ -2,106 +2,111 @@ package io.listguard.server.bucket.queue;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.DirectoryTask;
-import io.listguard.server.bucket.rows.ChangeBatch;
-import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
-import io.listguard.server.index.common.ConflictException;
-import io.listguard.server.index.coordinator.Index;
-import io.listguard.server.index.coordinator.Transaction;
-import io.listguard.server.index.format.Layout;
-import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.common.Periodic;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Visits renamed and deleted subtrees one directory at a time. A directory's task queues a task for
- * each subdirectory before it ends, so any node can continue the walk. It waits until no prefix
+ * Runs the tasks of renamed or deleted directories, a page at a time. A task queues one for each
+ * subdirectory and stores its cursor, so any node can continue the walk. It waits until no prefix
  * lock covers the backing prefix, because the directory has all its entries only then.
  *
- * @param limiter bounds the directories that are being visited
+ * <p>A queue's scan waits only for the first page of each task, and the later pages of all tasks
+ * take turns. So a large directory delays no other by more than a page.
  */
-public record SubtreeWalker(
-    Scheduler scheduler,
-    ReconcilerConfig config,
-    Index index,
-    RowFinder rowFinder,
-    DirectoryViewReader views,
-    ConcurrencyLimiter limiter) {
-  /** A smaller page is nearly always the last of its directory. */
-  private static final int MIN_PACED_PAGE_SIZE = 2048;
+public final class SubtreeWalker {
+  /**
+   * Visits the page after the cursor of {@code task}, and returns nothing if the task has ended.
+   */
+  public interface PageVisitor {
+    CompletableFuture<Optional<Progress>> visitPage(StoredRow row, DirectoryTask task);
+  }
 
-  public CompletableFuture<Void> runTasks(
-      List<StoredRow> rows, BiFunction<StoredRow, DirectoryTask, CompletableFuture<Void>> action) {
+  /** The row of an unfinished task after a page with {@code entryCount} entries. */
+  public record Progress(StoredRow row, int entryCount) {}
+
+  private static final int MAX_CONCURRENT_PAGES = 16;
+
+  private final Scheduler scheduler;
+  private final int maxEntryRate;
+  private final RowFinder rowFinder;
+  private final ReconcilerMonitor monitor;
+  private final PageVisitor visitor;
+  private final ConcurrencyLimiter limiter;
+  private final Set<RowAddress> runningTasks = ConcurrentHashMap.newKeySet();
+
+  public SubtreeWalker(
+      Scheduler scheduler,
+      ReconcilerConfig config,
+      RowFinder rowFinder,
+      ReconcilerMonitor monitor,
+      PageVisitor visitor) {
+    this.scheduler = scheduler;
+    this.maxEntryRate = config.maxDirectoryRate();
+    this.rowFinder = rowFinder;
+    this.monitor = monitor;
+    this.visitor = visitor;
+    this.limiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PAGES);
+  }
+
+  /** Starts the tasks that this node is not running, and completes after the first page of each. */
+  public CompletableFuture<Void> startTasks(List<StoredRow> rows) {
     return Futures.runAll(
         rows,
         row ->
-            limiter.run(
-                () -> {
-                  DirectoryTask task = row.parse(DirectoryTask.parser());
-                  return rowFinder
-                      .isPrefixLocked(task.getBackingPrefix())
-                      .thenCompose(
-                          locked -> locked ? completedFuture(null) : action.apply(row, task));
-                }));
+            runningTasks.add(row.address())
+                ? runPage(row, scheduler.nanoTime())
+                : completedFuture(null));
   }
 
-  /** Applies {@code change} to the slots of each partition, and returns whether all committed. */
-  public CompletableFuture<Boolean> changeSlots(
-      long directoryId, List<NamedSlot> page, BiConsumer<Transaction, List<NamedSlot>> change) {
-    Layout layout = index.getLayout(directoryId);
-    var changes = new ChangeBatch(index);
-    Multimaps.asMap(Multimaps.index(page, named -> layout.getPartition(named.getName())))
-        .forEach(
-            (partition, slots) -> {
-              for (List<NamedSlot> chunk :
-                  Lists.partition(slots, ChangeBatch.MAX_ITEMS_PER_TRANSACTION)) {
-                changes.add(
-                    partition,
-                    chunk.size(),
-                    transaction -> change.accept(transaction, chunk),
-                    () -> {});
-              }
-            });
-    return changes.commitAndCheck();
-  }
-
-  /** Fails with a {@link ConflictException} unless {@code visitor} returns true for every page. */
-  public CompletableFuture<Void> visitSlots(
-      long directoryId,
-      boolean tombstones,
-      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
-    return views
-        .scanSlots(directoryId, tombstones, tombstones ? visitor : limitRate(visitor))
-        .thenAccept(
-            complete -> {
-              if (!complete) {
-                throw new ConflictException("A slot of directory " + directoryId + " has changed");
-              }
+  /** Keeps its permit until {@code dueNanos}, so that the limiter also bounds the total rate. */
+  private CompletableFuture<Void> runPage(StoredRow row, long dueNanos) {
+    return limiter
+        .run(
+            () ->
+                scheduler
+                    .sleep(Duration.ofNanos(Math.max(0, dueNanos - scheduler.nanoTime())))
+                    .thenCompose(unused -> visitAndContinue(row)))
+        .exceptionally(
+            failure -> {
+              runningTasks.remove(row.address());
+              return monitor.reportFailure(failure);
             });
   }
 
   /** At full speed, one large directory delays clients (journal/111-directory-rate.md). */
-  private Function<List<NamedSlot>, CompletableFuture<Boolean>> limitRate(
-      Function<List<NamedSlot>, CompletableFuture<Boolean>> visitor) {
-    return page -> {
-      if (page.size() < MIN_PACED_PAGE_SIZE) {
-        return visitor.apply(page);
-      }
-      CompletableFuture<Void> interval =
-          scheduler.sleep(Duration.ofSeconds(page.size()).dividedBy(config.maxDirectoryRate()));
-      return visitor.apply(page).thenCombine(interval, (more, unused) -> more);
-    };
+  private CompletableFuture<Void> visitAndContinue(StoredRow row) {
+    long startNanos = scheduler.nanoTime();
+    return visitUnlessLocked(row)
+        .thenAccept(
+            progress -> {
+              if (progress.isEmpty()) {
+                runningTasks.remove(row.address());
+                return;
+              }
+              Duration interval =
+                  Duration.ofSeconds(progress.get().entryCount()).dividedBy(maxEntryRate);
+              Periodic.ignoreResult(runPage(progress.get().row(), startNanos + interval.toNanos()));
+            });
+  }
+
+  private CompletableFuture<Optional<Progress>> visitUnlessLocked(StoredRow row) {
+    DirectoryTask task = row.parse(DirectoryTask.parser());
+    return rowFinder
+        .isPrefixLocked(task.getBackingPrefix())
+        .thenCompose(
+            locked -> locked ? completedFuture(Optional.empty()) : visitor.visitPage(row, task));
   }
 }

@@ -85,6 +85,17 @@ public final class ChangeBatch {
     return commitAndCheck().thenRun(() -> {});
   }
 
+  /** Fails with a {@link ConflictException} that names {@code subject} if a change is dropped. */
+  public CompletableFuture<Void> commitAll(String subject) {
+    return commitAndCheck()
+        .thenAccept(
+            committed -> {
+              if (!committed) {
+                throw new ConflictException(subject + " has changed");
+              }
+            });
+  }
+
   /** Returns whether every change was committed. */
   public synchronized CompletableFuture<Boolean> commitAndCheck() {
     List<List<Change>> chunks = new ArrayList<>();

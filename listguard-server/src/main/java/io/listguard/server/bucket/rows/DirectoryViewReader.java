@@ -9,6 +9,8 @@ import com.google.common.base.Strings;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.bucket.proto.DirectoryTask;
+import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Slot;
@@ -101,6 +103,23 @@ public final class DirectoryViewReader {
             });
   }
 
+  /** Reads the page after the cursor of {@code task}. The future completes on the scheduler. */
+  public CompletableFuture<DirectoryRead> readNextPage(long directoryId, DirectoryTask task) {
+    return readPage(directoryId, task.getVisitsTombstones(), task.getResumeAfter(), SLOT_PAGE_SIZE)
+        .thenApplyAsync(page -> page, scheduler);
+  }
+
+  private CompletableFuture<DirectoryRead> readPage(
+      long directoryId, boolean tombstones, String startAfter, int pageSize) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                index
+                    .getDirectories()
+                    .scanPage(directoryId, tombstones, startAfter, pageSize, timestamp));
+  }
+
   /**
    * Visits pages of entries or tombstones, each read at a new timestamp, and returns false if
    * {@code visitor} ended the scan by returning false.
@@ -121,18 +140,7 @@ public final class DirectoryViewReader {
     var accepted = new AtomicBoolean();
     return Futures.repeatWhile(
             () ->
-                index
-                    .takeTimestamp()
-                    .thenCompose(
-                        timestamp ->
-                            index
-                                .getDirectories()
-                                .scanPage(
-                                    directoryId,
-                                    tombstones,
-                                    requireNonNull(startAfter.get()),
-                                    pageSize,
-                                    timestamp))
+                readPage(directoryId, tombstones, requireNonNull(startAfter.get()), pageSize)
                     .thenComposeAsync(
                         page -> {
                           startAfter.set(Strings.nullToEmpty(page.resumeAfter()));

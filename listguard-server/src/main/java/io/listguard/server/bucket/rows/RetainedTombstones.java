@@ -94,13 +94,7 @@ public record RetainedTombstones(Index index, RowFinder rows) {
                               .build());
                     }
                   });
-              return changes.commitAndCheck();
-            })
-        .thenAccept(
-            committed -> {
-              if (!committed) {
-                throw new ConflictException("A retained tombstone has changed");
-              }
+              return changes.commitAll("A retained tombstone");
             });
   }
 

@@ -1,5 +1,9 @@
 package io.listguard.server.reconciler.delete;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.marker.MarkerFinder;
 import io.listguard.server.bucket.marker.MarkerRows;
@@ -7,13 +11,16 @@ import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.queue.SubtreeWalker;
+import io.listguard.server.bucket.queue.SubtreeWalker.Progress;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
@@ -28,42 +35,70 @@ import io.listguard.server.namespace.StoreRecords;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
-/** Visits deleted directories. */
+/**
+ * Releases every object and removes every row of a deleted directory.
+ *
+ * <p>Invariant: each object is released once. The directory gets no more entries, and each release
+ * commits with the cursor that passes its entry.
+ */
 public record DirectoryPurger(
     Index index,
     ReconcilerKeys rowKeys,
     WorkRecorder recorder,
     RowFinder rowFinder,
     RetainedTombstones retainedTombstones,
-    SubtreeWalker walker) {
-  /** Releases every object and removes every row of the directories. */
-  public CompletableFuture<Void> purgeDeleted(List<StoredRow> rows) {
-    return walker.runTasks(rows, this::purgeDirectory);
+    DirectoryViewReader views)
+    implements SubtreeWalker.PageVisitor {
+  @Override
+  public CompletableFuture<Optional<Progress>> visitPage(StoredRow row, DirectoryTask task) {
+    return views
+        .readNextPage(ReconcilerKeys.getId(row), task)
+        .thenCompose(
+            page ->
+                retainFiles(task, page.slots())
+                    .thenCompose(unused -> purgePage(row, task, page.slots()))
+                    .thenCompose(advanced -> finishPage(advanced, task, page)));
   }
 
-  private CompletableFuture<Void> purgeDirectory(StoredRow row, DirectoryTask task) {
-    long directoryId = ReconcilerKeys.getId(row);
+  /** Returns the task's row, whose cursor has passed {@code page}. */
+  private CompletableFuture<StoredRow> purgePage(
+      StoredRow row, DirectoryTask task, List<NamedSlot> page) {
+    CompletableFuture<StoredRow> purged = completedFuture(row);
+    for (List<NamedSlot> chunk : Lists.partition(page, ChangeBatch.MAX_ITEMS_PER_TRANSACTION)) {
+      purged =
+          purged.thenComposeAsync(
+              current -> {
+                Transaction transaction = index.beginBackgroundTransaction();
+                purgeSlots(transaction, ReconcilerKeys.getId(row), task, chunk);
+                String lastName = Iterables.getLast(chunk).getName();
+                StoredRow advanced =
+                    current.replace(transaction, task.toBuilder().setResumeAfter(lastName).build());
+                return transaction.commit().thenApply(unused -> advanced);
+              },
+              recorder.scheduler());
+    }
+    return purged;
+  }
 
-    Function<List<NamedSlot>, CompletableFuture<Boolean>> purgePage =
-        page ->
-            walker.changeSlots(
-                directoryId,
-                page,
-                (transaction, slots) -> purgeSlots(transaction, directoryId, task, slots));
-    return walker
-        .visitSlots(directoryId, /* tombstones= */ false, purgePage)
-        .thenCompose(
-            unused ->
-                walker.visitSlots(
-                    directoryId,
-                    /* tombstones= */ true,
-                    page -> retainFiles(task, page).thenCompose(retained -> purgePage.apply(page))))
-        .thenCompose(unused -> deleteSlotTasks(directoryId))
+  private CompletableFuture<Optional<Progress>> finishPage(
+      StoredRow row, DirectoryTask task, DirectoryRead page) {
+    if (page.resumeAfter() != null) {
+      return completedFuture(
+          Optional.of(new Progress(row, task.getVisitsTombstones() ? 0 : page.slots().size())));
+    }
+    return task.getVisitsTombstones()
+        ? dropDirectory(row, task).thenApply(unused -> Optional.empty())
+        : visitPage(row, task.toBuilder().setVisitsTombstones(true).clearResumeAfter().build());
+  }
+
+  private CompletableFuture<Void> dropDirectory(StoredRow row, DirectoryTask task) {
+    long directoryId = ReconcilerKeys.getId(row);
+    return deleteSlotTasks(directoryId)
         .thenCompose(unused -> rowFinder.readMarkers(directoryId))
         .thenCompose(
             markers ->
