@@ -5,6 +5,7 @@ import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class BufferedRows implements RowReader {
   private final RowReader appliedRows;
   private final RowBatch writes = new RowBatch();
-  private final Map<ByteString, Optional<ByteString>> written = new HashMap<>();
+  private final Map<ByteString, Optional<ByteString>> knownValues = new HashMap<>();
 
   public BufferedRows(RowReader appliedRows) {
     this.appliedRows = appliedRows;
@@ -22,7 +23,7 @@ public final class BufferedRows implements RowReader {
 
   @Override
   public @Nullable ByteString get(ByteString key) {
-    Optional<ByteString> value = written.get(key);
+    Optional<ByteString> value = knownValues.get(key);
     return value == null ? appliedRows.get(key) : value.orElse(null);
   }
 
@@ -31,14 +32,20 @@ public final class BufferedRows implements RowReader {
     appliedRows.scan(startKey, endKey, visitor);
   }
 
+  /** Reads {@code keys} together, for later calls of {@link #get}. */
+  public void loadRows(List<ByteString> keys) {
+    Map<ByteString, ByteString> applied = BatchReader.readAll(appliedRows, keys);
+    keys.forEach(key -> knownValues.putIfAbsent(key, Optional.ofNullable(applied.get(key))));
+  }
+
   public void put(ByteString key, ByteString value) {
     writes.put(key, value);
-    written.put(key, Optional.of(value));
+    knownValues.put(key, Optional.of(value));
   }
 
   public void delete(ByteString key) {
     writes.delete(key);
-    written.put(key, Optional.empty());
+    knownValues.put(key, Optional.empty());
   }
 
   /** Deletes the applied rows of {@code table} whose first field is below {@code limit}. */

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.Slot;
-import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The rows of directory shards: headers, slots and history. */
 public final class ShardRows {
@@ -50,17 +52,26 @@ public final class ShardRows {
         entry != null ? entry : rows.get(newSlotKey(true, directoryId).add(name).build()));
   }
 
-  /** Returns whether no slot from {@code firstName} through {@code lastName} is occupied. */
-  public static boolean isRangeEmpty(
-      RowReader rows, long directoryId, String firstName, String lastName) {
-    List<Row> found = new ArrayList<>();
-    for (boolean tombstone : List.of(false, true)) {
-      rows.scan(
-          newSlotKey(tombstone, directoryId).add(firstName).build(),
-          newSlotKey(tombstone, directoryId).add(lastName + '\0').build(),
-          row -> !found.add(row));
+  /** Returns the slots of {@code names}, in their order. */
+  public static List<Slot> readSlots(RowReader rows, long directoryId, List<String> names) {
+    List<Slot> slots = new ArrayList<>(names.size());
+    if (names.size() < BatchReader.MIN_SCANNED_KEY_COUNT) {
+      names.forEach(name -> slots.add(readSlot(rows, directoryId, name)));
+      return slots;
     }
-    return found.isEmpty();
+    Map<String, ByteString> values = new HashMap<>();
+    for (boolean tombstone : List.of(false, true)) {
+      Map<ByteString, String> unread = new LinkedHashMap<>();
+      for (String name : names) {
+        if (!values.containsKey(name)) {
+          unread.put(newSlotKey(tombstone, directoryId).add(name).build(), name);
+        }
+      }
+      BatchReader.readAll(rows, unread.keySet())
+          .forEach((key, value) -> values.put(unread.get(key), value));
+    }
+    names.forEach(name -> slots.add(Rows.parse(Slot.parser(), values.get(name))));
+    return slots;
   }
 
   public static boolean isOccupied(Slot slot) {

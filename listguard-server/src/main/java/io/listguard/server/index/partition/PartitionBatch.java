@@ -1,11 +1,13 @@
 package io.listguard.server.index.partition;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
 import io.listguard.server.index.format.HistoryWriter;
 import io.listguard.server.index.format.Rows;
@@ -27,9 +29,9 @@ import io.listguard.server.index.sequencer.InvalidationLog;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands of one partition log entry, in order, and collects their writes. */
 final class PartitionBatch {
-
-  private static final int MIN_RANGE_CHECK_SLOT_COUNT = 64;
 
   private static final class SlotState {
     Slot slot;
@@ -104,7 +104,11 @@ final class PartitionBatch {
     if (update != null) {
       rows.delete(getPreparedKey(id, chunkIndex));
       if (outcome.hasCommitTimestamp()) {
-        update.getShardsList().forEach(this::loadEmptySlots);
+        for (ShardUpdate shard : update.getShardsList()) {
+          if (Iterables.any(shard.getSlotsList(), SlotUpdate::hasWrite)) {
+            loadSlots(shard);
+          }
+        }
         apply(update, outcome.getCommitTimestamp());
       }
     }
@@ -127,6 +131,7 @@ final class PartitionBatch {
 
   private void check(Update update, @Nullable TransactionId id) {
     locks.checkAvailable(update, id);
+    loadCheckedRows(update);
     update.getRowsList().forEach(this::checkRow);
     update.getShardsList().forEach(this::checkShard);
   }
@@ -165,7 +170,7 @@ final class PartitionBatch {
         || (shard.getDrop() && header.getSlotCount() != 0)) {
       throw new ConflictException("The directory has changed");
     }
-    loadEmptySlots(shard);
+    loadSlots(shard);
     Set<String> observedNames = new HashSet<>();
     long observedSince = Long.MAX_VALUE;
     for (SlotUpdate update : shard.getSlotsList()) {
@@ -279,21 +284,23 @@ final class PartitionBatch {
     return Boolean.compare(occupied, wasOccupied);
   }
 
-  /** An import fills a range of names that is usually empty, so it needs no point reads. */
-  private void loadEmptySlots(ShardUpdate shard) {
-    if (shard.getSlotsCount() < MIN_RANGE_CHECK_SLOT_COUNT || !shard.getSlots(0).hasEmptySince()) {
-      return;
+  private void loadSlots(ShardUpdate shard) {
+    if (shard.getSlotsCount() >= BatchReader.MIN_SCANNED_KEY_COUNT) {
+      long directoryId = shard.getDirectoryId();
+      List<String> names = Lists.transform(shard.getSlotsList(), SlotUpdate::getName);
+      Iterator<Slot> applied = ShardRows.readSlots(appliedRows, directoryId, names).iterator();
+      names.forEach(
+          name -> slots.putIfAbsent(new SlotKey(directoryId, name), new SlotState(applied.next())));
     }
-    List<String> names = Lists.transform(shard.getSlotsList(), SlotUpdate::getName);
-    if (ShardRows.isRangeEmpty(
-        appliedRows,
-        shard.getDirectoryId(),
-        Collections.min(names, Rows::compareText),
-        Collections.max(names, Rows::compareText))) {
-      for (String name : names) {
-        slots.putIfAbsent(
-            new SlotKey(shard.getDirectoryId(), name), new SlotState(Slot.getDefaultInstance()));
-      }
+  }
+
+  private void loadCheckedRows(Update update) {
+    if (update.getRowsCount() >= BatchReader.MIN_SCANNED_KEY_COUNT) {
+      rows.loadRows(
+          update.getRowsList().stream()
+              .filter(row -> row.hasExpectedValue() || row.hasExpectAbsent())
+              .map(RowUpdate::getKey)
+              .toList());
     }
   }
 

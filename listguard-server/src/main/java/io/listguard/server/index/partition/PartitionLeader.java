@@ -1,5 +1,6 @@
 package io.listguard.server.index.partition;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -13,6 +14,7 @@ import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
@@ -39,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests of one partition for one term.
@@ -242,15 +245,30 @@ public final class PartitionLeader {
         expensive,
         () -> {
           var results = RowResults.newBuilder();
-          queries.getQueriesList().forEach(query -> results.addResults(runRowQuery(query)));
+          Function<ByteString, @Nullable ByteString> getValue = createPointReader(queries);
+          queries
+              .getQueriesList()
+              .forEach(query -> results.addResults(runRowQuery(query, getValue)));
           return PeerResponse.newBuilder().setRows(results).build();
         });
   }
 
-  private RowResult runRowQuery(RowQuery query) {
+  /** Queries run in order, unless they are many and each names one row. */
+  private Function<ByteString, @Nullable ByteString> createPointReader(RowQueries queries) {
+    List<RowQuery> list = queries.getQueriesList();
+    if (list.size() < BatchReader.MIN_SCANNED_KEY_COUNT
+        || !list.stream().allMatch(query -> query.getEndKey().isEmpty())) {
+      return leadership.getRows()::get;
+    }
+    return BatchReader.readAll(leadership.getRows(), Lists.transform(list, RowQuery::getStartKey))
+        ::get;
+  }
+
+  private RowResult runRowQuery(
+      RowQuery query, Function<ByteString, @Nullable ByteString> getValue) {
     var result = RowResult.newBuilder();
     if (query.getEndKey().isEmpty()) {
-      ByteString value = leadership.getRows().get(query.getStartKey());
+      ByteString value = getValue.apply(query.getStartKey());
       PartitionBatch.checkUnexpired(query.getStartKey(), writer.getHorizon());
       if (value != null) {
         result.addKeys(query.getStartKey()).addValues(value);

@@ -20,6 +20,7 @@ import io.listguard.server.index.proto.Slot;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,10 +67,9 @@ final class ShardReader {
     if (ShardRows.getEpoch(header, timestamp) != query.getEpoch()) {
       return result.build();
     }
-    query
-        .getGet()
-        .getNamesList()
-        .forEach(name -> slots.put(name, ShardRows.readSlot(rows, directoryId, name)));
+    List<String> names = query.getGet().getNamesList();
+    Iterator<Slot> current = ShardRows.readSlots(rows, directoryId, names).iterator();
+    names.forEach(name -> slots.put(name, current.next()));
     if (query.hasScan()) {
       scanCurrentSlots();
     }

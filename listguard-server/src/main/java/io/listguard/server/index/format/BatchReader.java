@@ -1,0 +1,82 @@
+package io.listguard.server.index.format;
+
+import com.google.protobuf.ByteString;
+import io.listguard.server.storage.Row;
+import io.listguard.server.storage.RowReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads many rows by key, with one scan for as long as they are dense in their table. A point read
+ * of a stored row costs about as much as 25 scanned rows (journal/017-compaction.md).
+ */
+public final class BatchReader {
+  /** A scan starts with a seek in every level, which no Bloom filter saves. */
+  public static final int MIN_SCANNED_KEY_COUNT = 8;
+
+  private static final int MAX_SKIPPED_ROWS_PER_KEY = 4;
+  private static final Comparator<ByteString> KEY_ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  private final List<ByteString> sortedKeys;
+  private final Map<ByteString, ByteString> values;
+  private int passedKeyCount;
+  private int skippedRowCount;
+
+  private BatchReader(List<ByteString> sortedKeys, Map<ByteString, ByteString> values) {
+    this.sortedKeys = sortedKeys;
+    this.values = values;
+  }
+
+  /** Returns the value of each of {@code keys} that has one. They are not read as one snapshot. */
+  public static Map<ByteString, ByteString> readAll(RowReader rows, Collection<ByteString> keys) {
+    Map<ByteString, ByteString> values = new HashMap<>();
+    List<ByteString> sorted = new ArrayList<>(keys);
+    sorted.sort(KEY_ORDER);
+    for (int start = 0, end = 1; end <= sorted.size(); end++) {
+      if (end == sorted.size() || sorted.get(end).byteAt(0) != sorted.get(start).byteAt(0)) {
+        new BatchReader(sorted.subList(start, end), values).readTable(rows);
+        start = end;
+      }
+    }
+    return values;
+  }
+
+  private void readTable(RowReader rows) {
+    if (sortedKeys.size() >= MIN_SCANNED_KEY_COUNT) {
+      ByteString endKey =
+          sortedKeys.get(sortedKeys.size() - 1).concat(ByteString.copyFrom(new byte[1]));
+      rows.scan(sortedKeys.get(0), endKey, this::visitRow);
+      if (isDense()) {
+        return;
+      }
+    }
+    for (ByteString key : sortedKeys.subList(passedKeyCount, sortedKeys.size())) {
+      ByteString value = rows.get(key);
+      if (value != null) {
+        values.put(key, value);
+      }
+    }
+  }
+
+  private boolean visitRow(Row row) {
+    // The scan ends with the last key, so some key is not below the row's.
+    while (!sortedKeys.get(passedKeyCount).equals(row.key())) {
+      if (KEY_ORDER.compare(sortedKeys.get(passedKeyCount), row.key()) > 0) {
+        skippedRowCount++;
+        return isDense();
+      }
+      passedKeyCount++;
+    }
+    values.put(sortedKeys.get(passedKeyCount++), row.value());
+    return true;
+  }
+
+  private boolean isDense() {
+    return skippedRowCount <= MAX_SKIPPED_ROWS_PER_KEY * (passedKeyCount + MIN_SCANNED_KEY_COUNT);
+  }
+}

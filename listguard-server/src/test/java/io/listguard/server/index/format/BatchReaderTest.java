@@ -1,0 +1,42 @@
+package io.listguard.server.index.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.listguard.server.storage.RowBatch;
+import io.listguard.server.testing.MemoryRows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BatchReaderTest {
+  private static ByteString drawKey(SplittableRandom random, int keyRange) {
+    return (random.nextInt(4) == 0 ? Table.TOMBSTONE : Table.ENTRY)
+        .newKey()
+        .add("é".repeat(random.nextInt(2)) + random.nextInt(keyRange))
+        .build();
+  }
+
+  @Test
+  void agreesWithPointReadsAtEveryDensity() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 2000; round++) {
+      int keyRange = 1 << random.nextInt(11);
+      var batch = new RowBatch();
+      for (int i = random.nextInt(1 << random.nextInt(11)); i > 0; i--) {
+        batch.put(drawKey(random, keyRange), ByteString.copyFromUtf8("value-" + i));
+      }
+      var rows = new MemoryRows();
+      rows.apply(batch);
+      List<ByteString> keys =
+          Stream.generate(() -> drawKey(random, keyRange)).limit(random.nextInt(60)).toList();
+      Map<ByteString, ByteString> expected = new HashMap<>();
+      keys.forEach(key -> expected.computeIfAbsent(key, rows::get));
+
+      assertThat(BatchReader.readAll(rows, keys)).isEqualTo(expected);
+    }
+  }
+}
