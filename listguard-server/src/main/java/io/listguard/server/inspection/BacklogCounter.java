@@ -224,7 +224,10 @@ public record BacklogCounter(
                   parent.isPresent()
                       && (slot.name().equals(ReconcilerKeys.MARKER_NAME)
                           ? containsKey(parent.get())
-                          : overlaps(parent.get() + slot.name() + "/")));
+                          : overlaps(
+                              slot.name().equals(ReconcilerKeys.SHARD_NAME)
+                                  ? parent.get()
+                                  : parent.get() + slot.name() + "/")));
     }
 
     /** A directory that is being renamed counts as if it were at the path. */

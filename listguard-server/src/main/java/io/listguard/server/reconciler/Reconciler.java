@@ -226,7 +226,8 @@ public final class Reconciler implements AutoCloseable {
             config,
             rowFinder,
             monitor,
-            new MovedDirectoryWalker(scheduler, config, index, recorder, views, relocator));
+            new MovedDirectoryWalker(
+                scheduler, config, index, recorder, rowFinder, views, relocator));
     var purges =
         new SubtreeWalker(
             scheduler,
@@ -238,6 +239,7 @@ public final class Reconciler implements AutoCloseable {
         new SlotTaskRunner(
             scheduler,
             index,
+            recorder,
             views,
             directoryLimiter,
             relocator,

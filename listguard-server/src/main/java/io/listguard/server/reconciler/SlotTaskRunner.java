@@ -1,8 +1,12 @@
 package io.listguard.server.reconciler;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Scheduler;
 import io.listguard.server.bucket.queue.PendingSlot;
+import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
@@ -28,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 record SlotTaskRunner(
     Scheduler scheduler,
     Index index,
+    WorkRecorder recorder,
     DirectoryViewReader views,
     ConcurrencyLimiter directoryLimiter,
     Relocator relocator,
@@ -42,9 +47,14 @@ record SlotTaskRunner(
   private CompletableFuture<Void> runDirectoryTasks(long directoryId, List<StoredRow> rows) {
     // After a split a slot can have a task in two partitions. The second waits for the next scan.
     Map<String, PendingSlot> tasks = new LinkedHashMap<>();
-    rows.stream()
-        .map(PendingSlot::parse)
-        .forEach(pending -> tasks.putIfAbsent(pending.name(), pending));
+    List<StoredRow> shardTasks = new ArrayList<>();
+    for (PendingSlot pending : Lists.transform(rows, PendingSlot::parse)) {
+      if (pending.name().equals(ReconcilerKeys.SHARD_NAME)) {
+        shardTasks.add(pending.row());
+      } else {
+        tasks.putIfAbsent(pending.name(), pending);
+      }
+    }
     return views
         .readDirectory(directoryId, tasks.keySet())
         .thenComposeAsync(
@@ -53,13 +63,32 @@ record SlotTaskRunner(
                 // Any task may mean that the directory has become empty, so the markers come first.
                 return markers
                     .reconcileMarkers(view.get(), tasks.remove(ReconcilerKeys.MARKER_NAME))
-                    .thenCompose(unused -> routeTasks(view.get(), tasks.values()));
+                    .thenCompose(unused -> routeTasks(view.get(), tasks.values()))
+                    .thenCompose(unused -> queueWalk(view.get(), shardTasks));
               }
               var changes = new ChangeBatch(index);
               rows.forEach(changes::deleteRow);
               return changes.commit();
             },
             scheduler);
+  }
+
+  /**
+   * Only a walk deletes {@code shardTasks}. One that has already started leaves them for the next.
+   */
+  private CompletableFuture<Void> queueWalk(DirectoryView view, List<StoredRow> shardTasks) {
+    if (shardTasks.isEmpty()) {
+      return completedFuture(null);
+    }
+    var postponed = new ChangeBatch(index);
+    shardTasks.forEach(
+        row ->
+            postponed.replaceRow(
+                row, recorder.createSlotTask(recorder.config().getVisibilityDelay()).build()));
+    var walk = new ChangeBatch(index, view::requireUnmoved);
+    walk.add(
+        shardTasks.get(0), transaction -> recorder.addShardWalk(transaction, view.directory()));
+    return postponed.commit().thenCompose(unused -> walk.commit());
   }
 
   private CompletableFuture<Void> routeTasks(DirectoryView view, Collection<PendingSlot> tasks) {

@@ -15,16 +15,15 @@ import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
-import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Removal;
-import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.Position;
@@ -50,7 +49,11 @@ public record WorkRecorder(
           entry.hasDirectory() && !isInTemporaryDirectory(created.position())
               ? config.copyDelay()
               : getCopyDelay(created.position());
-      addSlotTask(transaction, created.position().toSlotKey(), delay);
+      if (entry.hasFile() && usesShardTasks(created.position().parent())) {
+        addShardTask(transaction, created.position().toSlotKey(), delay);
+      } else {
+        addSlotTask(transaction, created.position().toSlotKey(), delay);
+      }
       if (entry.hasDirectory()) {
         var markers =
             new SlotKey(entry.getDirectory().getDirectoryId(), ReconcilerKeys.MARKER_NAME);
@@ -65,6 +68,25 @@ public record WorkRecorder(
     } else if (change instanceof NamespaceChange.Moved moved) {
       recordMove(transaction, moved);
     }
+  }
+
+  /**
+   * A subdirectory of a temporary directory is nearly always renamed or deleted before any of its
+   * tasks is due.
+   */
+  private boolean usesShardTasks(IndexedDirectory directory) {
+    List<String> names = directory.path().getNames();
+    int nameIndex = Iterables.indexOf(names, WorkRecorder::isTemporaryName);
+    return nameIndex >= 0
+        && nameIndex < names.size() - 1
+        && config.temporaryCopyDelay().compareTo(config.copyDelay()) > 0;
+  }
+
+  private void addShardTask(Transaction transaction, SlotKey slot, Duration delay) {
+    transaction.putRowIfAbsent(
+        transaction.getPartition(slot),
+        ReconcilerKeys.getShardTaskKey(transaction.getLayout(slot.directoryId())),
+        createSlotTask(delay).build().toByteString());
   }
 
   private void recordRemoval(Transaction transaction, NamespaceChange.Removed removed) {
@@ -130,7 +152,7 @@ public record WorkRecorder(
     }
   }
 
-  private Duration getCopyDelay(Position position) {
+  public Duration getCopyDelay(Position position) {
     return isTemporaryName(position.name()) || isInTemporaryDirectory(position)
         ? config.temporaryCopyDelay()
         : config.copyDelay();
@@ -171,14 +193,18 @@ public record WorkRecorder(
         .put(transaction, createSlotTask(delay).build());
   }
 
-  /** A split leaves tasks in shard 0, where they would wait out the delay of their old path. */
-  public static void deleteTaskFromBeforeSplit(Transaction transaction, SlotKey key, Slot slot) {
-    Layout layout = transaction.getLayout(key.directoryId());
-    if (slot.getVersion() < layout.epoch()
-        && transaction.getPartition(key) != layout.getShardPartition(0)) {
-      transaction.deleteRow(
-          layout.getShardPartition(0), ReconcilerKeys.locateSlotTask(transaction, key).key());
-    }
+  /**
+   * Queues the walk that gives each file of a shard task its own task, unless a walk is pending.
+   */
+  public void addShardWalk(Transaction transaction, IndexedDirectory directory) {
+    RowAddress walk = ReconcilerKeys.locateById(Table.MOVED_DIRECTORY, directory.getId());
+    walk.requireAbsent(transaction);
+    walk.put(
+        transaction,
+        createDirectoryTask(
+                directory.entry().getDirectory(), directory.path().toPrefix(), Duration.ZERO)
+            .setKeepsCopyDelays(true)
+            .build());
   }
 
   public void addMovedDirectory(

@@ -26,6 +26,9 @@ public record ReconcilerKeys(int partitionCount) {
   /** In a task or claim, the name that stands for the markers of the directory. */
   public static final String MARKER_NAME = "";
 
+  /** In a task, the name that stands for the files that were created in the shard. */
+  public static final String SHARD_NAME = "/";
+
   /** No name contains it, and it sorts before every character. */
   private static final String SEPARATOR = "\0";
 
@@ -169,6 +172,10 @@ public record ReconcilerKeys(int partitionCount) {
   /** Starts the keys of one directory's tasks. */
   public static KeyBuilder newSlotTaskKey(Layout layout) {
     return Table.SLOT_TASK.newKey().add(layout.getShardPartition(0)).add(layout.directoryId());
+  }
+
+  public static ByteString getShardTaskKey(Layout layout) {
+    return newSlotTaskKey(layout).add(SHARD_NAME).build();
   }
 
   public static SlotKey getSlotKey(StoredRow slotTask) {

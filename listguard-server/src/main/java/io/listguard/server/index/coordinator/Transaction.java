@@ -88,6 +88,13 @@ public final class Transaction {
     getRow(partition, key).setValue(value);
   }
 
+  /**
+   * Writes the row unless it exists when the partition applies the transaction. Never conflicts.
+   */
+  public void putRowIfAbsent(int partition, ByteString key, ByteString value) {
+    getRow(partition, key).setValueIfAbsent(value);
+  }
+
   public void deleteRow(int partition, ByteString key) {
     getRow(partition, key).setDelete(true);
   }

@@ -43,6 +43,14 @@ public final class BufferedRows implements RowReader {
     knownValues.put(key, Optional.of(value));
   }
 
+  public void putIfAbsent(ByteString key, ByteString value) {
+    if (knownValues
+        .computeIfAbsent(key, unused -> Optional.ofNullable(appliedRows.get(key)))
+        .isEmpty()) {
+      put(key, value);
+    }
+  }
+
   public void delete(ByteString key) {
     writes.delete(key);
     knownValues.put(key, Optional.empty());

@@ -69,6 +69,12 @@ final class LockTable {
 
   private boolean hasLeadershipEnded;
 
+  /** A write if absent locks a key of its own, just after the row's. Only range reads meet it. */
+  private static byte[] getLockKey(RowUpdate row, TransactionId id) {
+    return (row.hasValueIfAbsent() ? row.getKey().concat(id.toByteString()) : row.getKey())
+        .toByteArray();
+  }
+
   private static boolean isExclusive(ShardUpdate update) {
     return update.hasUnchangedSince()
         || update.getMarkImported()
@@ -82,7 +88,7 @@ final class LockTable {
       return;
     }
     for (RowUpdate row : update.getRowsList()) {
-      if (rows.containsKey(row.getKey().toByteArray())) {
+      if (!row.hasValueIfAbsent() && rows.containsKey(row.getKey().toByteArray())) {
         throw new ConflictException("A row is locked");
       }
     }
@@ -124,7 +130,7 @@ final class LockTable {
         prepare.hasCoordinatorNodeId() ? prepare.getCoordinatorNodeId() : null;
     transaction.deadlineNanos =
         nowNanos + TimeUnit.MILLISECONDS.toNanos(prepare.getTimeoutMillis());
-    prepare.getUpdate().getRowsList().forEach(row -> rows.put(row.getKey().toByteArray(), id));
+    prepare.getUpdate().getRowsList().forEach(row -> rows.put(getLockKey(row, id), id));
     for (ShardUpdate shard : prepare.getUpdate().getShardsList()) {
       ShardLocks locks = shards.computeIfAbsent(shard.getDirectoryId(), unused -> new ShardLocks());
       locks.holders.merge(id, 1, Integer::sum);
@@ -148,7 +154,7 @@ final class LockTable {
     if (transaction.chunks.isEmpty()) {
       transactions.remove(id);
     }
-    update.getRowsList().forEach(row -> rows.remove(row.getKey().toByteArray()));
+    update.getRowsList().forEach(row -> rows.remove(getLockKey(row, id)));
     for (ShardUpdate shard : update.getShardsList()) {
       ShardLocks locks = Objects.requireNonNull(shards.get(shard.getDirectoryId()));
       shard.getSlotsList().forEach(slot -> locks.names.remove(slot.getName()));

@@ -222,6 +222,8 @@ final class PartitionBatch {
         rows.put(row.getKey(), row.getValue());
       } else if (row.hasDelete()) {
         rows.delete(row.getKey());
+      } else if (row.hasValueIfAbsent()) {
+        rows.putIfAbsent(row.getKey(), row.getValueIfAbsent());
       }
     }
     update.getShardsList().forEach(shard -> applyShard(shard, writeTimestamp));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -20,6 +21,7 @@ import io.listguard.server.bucket.rows.CopyOrigin;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
@@ -27,7 +29,6 @@ import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
-import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,11 +77,12 @@ public record Relocator(
   }
 
   /**
-   * Starts the copies that nothing blocks among the slots of {@code view}, without reading their
-   * tasks, and returns the names. A claim supersedes any task of the same slot version. The caller
-   * queues tasks for the other files.
+   * Starts the copies that nothing blocks among the slots of {@code view}, and returns the names. A
+   * claim supersedes any task of the same slot version. The caller queues tasks for the other
+   * files.
    */
-  CompletableFuture<Set<String>> relocateUnblockedFiles(DirectoryView view) {
+  CompletableFuture<Set<String>> relocateUnblockedFiles(
+      DirectoryView view, Multimap<String, RowAddress> tasksByName) {
     Transaction locator = index.beginBackgroundTransaction();
     List<PendingSlot> files = new ArrayList<>();
     view.slots()
@@ -96,11 +98,8 @@ public record Relocator(
               }
             });
     BiConsumer<Transaction, PendingSlot> deleteTask =
-        (transaction, file) -> {
-          SlotKey key = view.getSlotKey(file.name());
-          ReconcilerKeys.locateSlotTask(transaction, key).delete(transaction);
-          WorkRecorder.deleteTaskFromBeforeSplit(transaction, key, view.getSlot(file.name()));
-        };
+        (transaction, file) ->
+            tasksByName.get(file.name()).forEach(task -> task.delete(transaction));
     var discardedChanges = new ChangeBatch(index);
     return new Relocation(view, files, discardedChanges, deleteTask)
         .run()
