@@ -16,6 +16,7 @@ import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.RowQuery;
@@ -23,6 +24,7 @@ import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -77,7 +79,7 @@ public final class BacklogSampler {
           findRenamedDirectories()
               .thenCompose(directories -> Futures.mapAll(directories, this::measureRename))
               .thenCombine(
-                  countTombstones(),
+                  findDroppedDirectories().thenCompose(this::countTombstones),
                   (renames, survey) -> {
                     renames.stream()
                         .filter(
@@ -95,14 +97,32 @@ public final class BacklogSampler {
     return latest.copy();
   }
 
-  private CompletableFuture<WorkSurvey.Builder> countTombstones() {
+  /** Their slots remain only for older snapshots. */
+  private CompletableFuture<Set<Long>> findDroppedDirectories() {
+    Set<Long> ids = new HashSet<>();
+    return rowFinder
+        .scanRows(
+            rowKeys.getPartitions(),
+            Table.DROPPED_SHARD.newKey(),
+            rows -> {
+              rows.forEach(row -> ids.add(Rows.getNumber(row.address().key(), 1)));
+              return completedFuture(ids.size() < MAX_COUNT);
+            })
+        .thenApply(unused -> ids);
+  }
+
+  private CompletableFuture<WorkSurvey.Builder> countTombstones(Set<Long> droppedIds) {
     var survey = WorkSurvey.newBuilder();
     return rowFinder
         .scanRows(
             rowKeys.getPartitions(),
             Table.TOMBSTONE.newKey(),
             rows -> {
-              survey.setTombstoneCount(survey.getTombstoneCount() + rows.size());
+              long count =
+                  rows.stream()
+                      .filter(row -> !droppedIds.contains(ReconcilerKeys.getId(row)))
+                      .count();
+              survey.setTombstoneCount(survey.getTombstoneCount() + count);
               survey.setTruncated(survey.getTombstoneCount() >= MAX_COUNT);
               return completedFuture(!survey.getTruncated());
             })

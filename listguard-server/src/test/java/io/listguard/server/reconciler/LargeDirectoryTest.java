@@ -2,8 +2,11 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.testing.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +86,29 @@ class LargeDirectoryTest {
                         write instanceof RowBatch.Put put && Table.SLOT_TASK.contains(put.key()))
                 .count())
         .isLessThan(20);
+  }
+
+  @Test
+  void droppedSlotsServeSnapshotsUntilTheHorizonRemovesThem() {
+    long directoryId =
+        fixture.resolveTarget("/_temporary/large/part-0").getParent().getDirectoryId();
+    long timestamp = fixture.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
+    fixture.deletePath("/_temporary/large");
+    fixture.world.runFor(Duration.ofSeconds(55));
+
+    assertThat(fixture.getBacklog("/").getDirectoryCount()).isZero();
+    DirectoryRead snapshot =
+        fixture.awaitCall(
+            node ->
+                node.namespace()
+                    .getIndex()
+                    .getDirectories()
+                    .scanPage(directoryId, /* tombstones= */ false, "", 2 * FILE_COUNT, timestamp));
+    assertThat(snapshot.slots().size()).isEqualTo(FILE_COUNT);
+
+    fixture.world.runFor(SimulatedCluster.HISTORY_RETENTION.multipliedBy(2));
+    assertThat(fixture.cluster.countRows(Table.DROPPED_SHARD)).isZero();
+    assertThat(fixture.cluster.countRows(Table.ENTRY)).isOne();
   }
 
   private void renameLargeDirectory() {

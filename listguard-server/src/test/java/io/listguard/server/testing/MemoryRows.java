@@ -1,6 +1,9 @@
 package io.listguard.server.testing;
 
 import com.google.protobuf.ByteString;
+import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.Row;
@@ -43,8 +46,22 @@ public final class MemoryRows implements ReplicaRows {
     return copy;
   }
 
+  /** Excludes the slots of dropped shards, which the horizon removes. */
   public int countRows(Table table) {
-    return rows.subMap(table.newKey().build(), table.newKey().buildPrefixEnd()).size();
+    int rowCount = getRange(table.newKey()).size();
+    if (table == Table.ENTRY || table == Table.TOMBSTONE) {
+      for (ByteString dropped : getRange(Table.DROPPED_SHARD.newKey()).keySet()) {
+        long directoryId = Rows.getNumber(dropped, 1);
+        if (ShardRows.readHeader(this, directoryId).getDropped()) {
+          rowCount -= getRange(table.newKey().add(directoryId)).size();
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  private Map<ByteString, ByteString> getRange(KeyBuilder prefix) {
+    return rows.subMap(prefix.build(), prefix.buildPrefixEnd());
   }
 
   @Override

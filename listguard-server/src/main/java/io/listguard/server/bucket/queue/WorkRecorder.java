@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** Adds the reconciler's work to the transaction that causes it, without reading anything. */
 public record WorkRecorder(
@@ -294,6 +295,16 @@ public record WorkRecorder(
 
   /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */
   public void releaseFiles(Transaction transaction, Map<SlotKey, ReleasedFile> files) {
+    releaseFiles(transaction, files, transaction::getPartition);
+  }
+
+  /**
+   * {@code partitioner} applies to natural keys. A staging key is released near its ownership row.
+   */
+  public void releaseFiles(
+      Transaction transaction,
+      Map<SlotKey, ReleasedFile> files,
+      ToIntFunction<SlotKey> partitioner) {
     record Group(int partition, String parentPrefix) {}
     Map<Group, Map<String, String>> groups = new LinkedHashMap<>();
     Map<String, ReleasedVersions> versions = new HashMap<>();
@@ -302,9 +313,10 @@ public record WorkRecorder(
           String key = released.file().getObjectKey();
           if (!key.isEmpty()) {
             boolean natural = StagingKeys.isNaturalKey(key);
+            int partition = natural ? partitioner.applyAsInt(slot) : transaction.getPartition(slot);
             groups
                 .computeIfAbsent(
-                    new Group(transaction.getPartition(slot), ReconcilerKeys.getParentPrefix(key)),
+                    new Group(partition, ReconcilerKeys.getParentPrefix(key)),
                     unused -> new LinkedHashMap<>())
                 .put(key, natural ? StoreView.getObjectEtag(released.file()) : "");
             if (natural) {

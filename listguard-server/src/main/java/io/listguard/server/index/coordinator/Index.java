@@ -30,6 +30,9 @@ import java.util.stream.IntStream;
  * with a {@link RequestException}. Futures may complete on network threads.
  */
 public final class Index {
+  /** Range deletes slow all reads until a flush, so small directories use none. */
+  private static final int MAX_CLEARED_SLOT_COUNT = 256;
+
   private static final int MAX_UNRESERVED_SLOT_COUNT = 1024;
 
   private final TransactionConfig config;
@@ -183,6 +186,14 @@ public final class Index {
       int partition, ByteString key, long timestamp) {
     return readRows(partition, List.of(RowQuery.newBuilder().setStartKey(key).build()), timestamp)
         .thenApply(results -> results.get(0).stream().map(Row::value).findFirst());
+  }
+
+  /**
+   * Returns whether {@code slotCount} slots are better left to {@link Transaction#dropDirectory}
+   * than cleared.
+   */
+  public boolean prefersRangeDelete(int slotCount) {
+    return slotCount > Math.min(MAX_CLEARED_SLOT_COUNT, config.splitThreshold());
   }
 
   /** Returns whether a transaction on {@code slotCount} slots is too slow to rely on retries. */

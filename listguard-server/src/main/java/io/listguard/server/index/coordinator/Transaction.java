@@ -158,7 +158,7 @@ public final class Transaction {
     updateEveryShard(directoryId, shard -> shard.setMarkImported(true));
   }
 
-  /** Frees the shards of a deleted directory, whose slots earlier transactions have cleared. */
+  /** Frees the shards of a deleted directory, with their slots, once no snapshot can read them. */
   public void dropDirectory(long directoryId) {
     updateEveryShard(directoryId, shard -> shard.setDrop(true));
   }

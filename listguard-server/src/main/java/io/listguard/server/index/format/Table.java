@@ -30,7 +30,7 @@ public enum Table {
    * HistoryWriter}.
    */
   HISTORY(21),
-  /** (timestamp, directory id): headers to remove when the horizon passes. */
+  /** (timestamp, directory id): shards to remove when the horizon passes. */
   DROPPED_SHARD(22),
   /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */
   REQUEST(23),

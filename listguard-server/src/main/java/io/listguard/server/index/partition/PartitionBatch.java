@@ -10,6 +10,7 @@ import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
 import io.listguard.server.index.format.HistoryWriter;
+import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.SlotKey;
@@ -114,7 +115,7 @@ final class PartitionBatch {
     }
   }
 
-  /** Deletes the history, logged results and dropped headers below {@code newHorizon}. */
+  /** Deletes the history, logged results and dropped shards below {@code newHorizon}. */
   void expireBefore(long newHorizon) {
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
     rows.deleteBelow(Table.HISTORY, ShardRows.getHistoryBucket(newHorizon));
@@ -124,9 +125,19 @@ final class PartitionBatch {
         Table.DROPPED_SHARD.newKey().add(newHorizon).build(),
         row -> {
           rows.delete(row.key());
-          rows.delete(ShardRows.getHeaderKey(Rows.getNumber(row.key(), 1)));
+          deleteShard(Rows.getNumber(row.key(), 1));
           return true;
         });
+  }
+
+  private void deleteShard(long directoryId) {
+    if (getHeader(directoryId).getDropped()) {
+      for (boolean tombstone : List.of(false, true)) {
+        KeyBuilder slotKeys = ShardRows.newSlotKey(tombstone, directoryId);
+        rows.getWrites().deleteRange(slotKeys.build(), slotKeys.buildPrefixEnd());
+      }
+    }
+    rows.delete(ShardRows.getHeaderKey(directoryId));
   }
 
   private void check(Update update, @Nullable TransactionId id) {
@@ -167,7 +178,7 @@ final class PartitionBatch {
     if ((shard.hasUnchangedSince() && header.getLastChangeTimestamp() > shard.getUnchangedSince())
         || (shard.hasExpectMerged()
             && shard.getExpectMerged() != ShardRows.isMerged(directoryId, header, Long.MAX_VALUE))
-        || (shard.getDrop() && header.getSlotCount() != 0)) {
+        || header.getDropped()) {
       throw new ConflictException("The directory has changed");
     }
     loadSlots(shard);
@@ -249,6 +260,10 @@ final class PartitionBatch {
       header.setShardCount(shard.getSplitInto()).setSplitTimestamp(writeTimestamp);
     }
     if (shard.getDrop()) {
+      if (header.getSlotCount() > 0) {
+        header.setDropped(true);
+        updatedDirectoryIds.add(directoryId);
+      }
       rows.put(
           Table.DROPPED_SHARD.newKey().add(writeTimestamp).add(directoryId).build(),
           ByteString.EMPTY);
@@ -320,7 +335,7 @@ final class PartitionBatch {
   /** Returns the updated directories that are large and unsplit. */
   List<Long> findSplitCandidates(int splitThreshold) {
     return updatedDirectoryIds.stream()
-        .filter(id -> getHeader(id).getSplitTimestamp() == 0)
+        .filter(id -> getHeader(id).getSplitTimestamp() == 0 && !getHeader(id).getDropped())
         .filter(id -> getHeader(id).getSlotCount() > splitThreshold)
         .toList();
   }

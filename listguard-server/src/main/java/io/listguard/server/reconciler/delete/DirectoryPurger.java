@@ -2,7 +2,6 @@ package io.listguard.server.reconciler.delete;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.marker.MarkerFinder;
@@ -68,14 +67,19 @@ public record DirectoryPurger(
   /** Returns the task's row, whose cursor has passed {@code page}. */
   private CompletableFuture<StoredRow> purgePage(
       StoredRow row, DirectoryTask task, List<NamedSlot> page) {
+    long directoryId = ReconcilerKeys.getId(row);
     CompletableFuture<StoredRow> purged = completedFuture(row);
     for (List<NamedSlot> chunk : Lists.partition(page, ChangeBatch.MAX_ITEMS_PER_TRANSACTION)) {
       purged =
           purged.thenComposeAsync(
               current -> {
                 Transaction transaction = index.beginBackgroundTransaction();
-                purgeSlots(transaction, ReconcilerKeys.getId(row), task, chunk);
-                String lastName = Iterables.getLast(chunk).getName();
+                releaseSlots(transaction, directoryId, task, chunk);
+                if (!index.prefersRangeDelete(page.size())) {
+                  chunk.forEach(
+                      named -> transaction.clearSlot(new SlotKey(directoryId, named.getName())));
+                }
+                String lastName = chunk.get(chunk.size() - 1).getName();
                 StoredRow advanced =
                     current.replace(transaction, task.toBuilder().setResumeAfter(lastName).build());
                 return transaction.commit().thenApply(unused -> advanced);
@@ -118,7 +122,7 @@ public record DirectoryPurger(
    * yet, and that its prefix lock has imported since. Nobody asked to delete them, so they return
    * to the store.
    */
-  private void purgeSlots(
+  private void releaseSlots(
       Transaction transaction, long directoryId, DirectoryTask task, List<NamedSlot> slots) {
     Removal removal = task.getRemoval();
     var renames = new RenameDates(task.getRenameEpochSecondsList());
@@ -127,8 +131,6 @@ public record DirectoryPurger(
     for (NamedSlot named : slots) {
       var key = new SlotKey(directoryId, named.getName());
       Entry entry = named.getSlot().getEntry();
-      transaction.requireVersion(key, named.getSlot().getVersion());
-      transaction.clearSlot(key);
       if (entry.hasDirectory()) {
         PathResolver.deleteLink(transaction, entry.getDirectory().getDirectoryId());
         recorder.addDeletedDirectory(
@@ -149,7 +151,7 @@ public record DirectoryPurger(
         files.put(key, new WorkRecorder.ReleasedFile(entry.getFile(), versions.build()));
       }
     }
-    recorder.releaseFiles(transaction, files);
+    recorder.releaseFiles(transaction, files, slot -> DirectoryIds.getLinkPartition(directoryId));
   }
 
   /**
