@@ -7,9 +7,11 @@ import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.RowQuery;
@@ -21,11 +23,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -139,21 +141,53 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
         .thenApply(results -> results.get(0).isEmpty());
   }
 
-  /** Finds the ownership row of each item's object: in its likely partition, or else in any. */
+  /**
+   * Finds the ownership row of each item's object: in its likely partition, in a shard to which its
+   * key is bound, or else in any.
+   */
   public <T> CompletableFuture<Map<T, StoredRow>> findOwnershipRows(
       List<T> items, Function<T, String> objectKeyGetter, ToIntFunction<T> likelyPartition) {
-    BiFunction<T, Integer, RowAddress> locate =
-        (item, partition) ->
-            new RowAddress(partition, ReconcilerKeys.getOwnedKey(objectKeyGetter.apply(item)));
-    return findRows(items, item -> locate.apply(item, likelyPartition.applyAsInt(item)))
+    Map<T, StoredRow> found = Collections.synchronizedMap(new LinkedHashMap<>());
+    Function<ToIntFunction<T>, CompletableFuture<Void>> findRemaining =
+        partitioner ->
+            found.size() == items.size()
+                ? completedFuture(null)
+                : findRows(
+                        items.stream().filter(item -> !found.containsKey(item)).toList(),
+                        item ->
+                            new RowAddress(
+                                partitioner.applyAsInt(item),
+                                ReconcilerKeys.getOwnedKey(objectKeyGetter.apply(item))))
+                    .thenAccept(found::putAll);
+    return findRemaining
+        .apply(likelyPartition)
         .thenCompose(
-            found -> {
-              List<T> remaining = items.stream().filter(item -> !found.containsKey(item)).toList();
-              return Futures.mapAll(
-                      rowKeys.getPartitions(),
-                      partition -> findRows(remaining, item -> locate.apply(item, partition)))
-                  .thenApply(elsewhere -> mergeMaps(List.of(found, mergeMaps(elsewhere))));
-            });
+            unused ->
+                findRemaining.apply(
+                    item -> getBoundPartition(objectKeyGetter.apply(item), /* timestamp= */ 0)))
+        .thenCompose(
+            unused ->
+                findRemaining.apply(
+                    item -> getBoundPartition(objectKeyGetter.apply(item), Long.MAX_VALUE)))
+        .thenCompose(
+            unused ->
+                Futures.runAll(
+                    rowKeys.getPartitions(), partition -> findRemaining.apply(item -> partition)))
+        .thenApply(unused -> found);
+  }
+
+  /** Returns where a commit of {@code objectKey} at {@code timestamp} probably wrote its row. */
+  private int getBoundPartition(String objectKey, long timestamp) {
+    return Optional.of(objectKey)
+        .filter(StagingKeys::isWellFormed)
+        .flatMap(StagingKeySuffix::parseBinding)
+        .map(
+            binding -> {
+              Layout layout = index.getLayout(binding.directoryId()).rewindTo(timestamp);
+              return layout.getShardPartition(
+                  Math.floorMod(binding.nameHash(), layout.shardCount()));
+            })
+        .orElseGet(() -> rowKeys.getPartition(objectKey));
   }
 
   private static <T> Map<T, StoredRow> mergeMaps(List<Map<T, StoredRow>> maps) {

@@ -30,6 +30,10 @@ public record StagingKeys(long incarnation) {
     return key.startsWith(PREFIX);
   }
 
+  static boolean isWellFormed(String key) {
+    return isStagingKey(key) && FORMAT.matcher(key).matches();
+  }
+
   public static boolean isNaturalKey(String key) {
     return !key.isEmpty() && !isStagingKey(key);
   }
