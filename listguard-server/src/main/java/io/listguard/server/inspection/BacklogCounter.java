@@ -187,11 +187,7 @@ public record BacklogCounter(
             List.of(new Item(overlaps(row.parse(ImportTask.parser()).getPrefix())));
         case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
             List.of(new Item(overlaps(row.parse(DirectoryTask.parser()).getPrefix())));
-        case SLOT_TASKS ->
-            List.of(
-                new Item(
-                    affectsPath(ReconcilerKeys.getSlotKey(row)),
-                    row.parse(SlotTask.parser()).getProblem()));
+        case SLOT_TASKS -> toItems(ReconcilerKeys.getSlotKey(row), row.parse(SlotTask.parser()));
         case CLAIMS ->
             ClaimRows.parseClaims(row).entrySet().stream()
                 .map(claim -> toItem(claim.getKey(), claim.getValue()))
@@ -202,6 +198,16 @@ public record BacklogCounter(
                 .toList();
         case UPLOAD_LEASES -> List.of(new Item(path.isRoot()));
       };
+    }
+
+    private List<Item> toItems(SlotKey slot, SlotTask task) {
+      List<String> names =
+          task.getDeletedNamesCount() == 0 ? List.of(slot.name()) : task.getDeletedNamesList();
+      return names.stream()
+          .map(
+              name ->
+                  new Item(affectsPath(new SlotKey(slot.directoryId(), name)), task.getProblem()))
+          .toList();
     }
 
     private Item toItem(String key, Claim claim) {

@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Scheduler;
 import io.listguard.server.bucket.queue.PendingSlot;
@@ -14,16 +15,19 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
 import io.listguard.server.reconciler.copy.Relocator;
 import io.listguard.server.reconciler.prune.Pruner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Routes each due task by what its slot holds now. A task is removed only on condition that it has
@@ -39,16 +43,65 @@ record SlotTaskRunner(
     Pruner pruner,
     DirectoryMarkerReconciler markers,
     DirectChanges directChanges) {
+  private static final int MAX_PRUNE_BATCH_SIZE = 8192;
+
   CompletableFuture<Void> runTasks(List<StoredRow> rows) {
-    return directoryLimiter.runGroups(
-        rows, row -> ReconcilerKeys.getSlotKey(row).directoryId(), this::runDirectoryTasks);
+    List<PendingSlot> pruneTasks = new ArrayList<>();
+    List<PendingSlot> slotTasks = new ArrayList<>();
+    for (PendingSlot pending : Lists.transform(rows, PendingSlot::parse)) {
+      (pending.task().getDeletedNamesCount() > 0 ? pruneTasks : slotTasks).add(pending);
+    }
+    Function<PendingSlot, Long> getDirectoryId =
+        pending -> ReconcilerKeys.getSlotKey(pending.row()).directoryId();
+    return CompletableFuture.allOf(
+        directoryLimiter.runGroups(slotTasks, getDirectoryId, this::runDirectoryTasks),
+        directoryLimiter.runGroups(pruneTasks, getDirectoryId, this::runPruneTasks));
   }
 
-  private CompletableFuture<Void> runDirectoryTasks(long directoryId, List<StoredRow> rows) {
+  private CompletableFuture<Void> runPruneTasks(long directoryId, List<PendingSlot> tasks) {
+    CompletableFuture<Void> finished = completedFuture(null);
+    for (List<PendingSlot> batch :
+        ChangeBatch.partitionByWeight(
+            tasks, pending -> pending.task().getDeletedNamesCount(), MAX_PRUNE_BATCH_SIZE)) {
+      List<String> names =
+          batch.stream().flatMap(pending -> pending.task().getDeletedNamesList().stream()).toList();
+      var changes = new ChangeBatch(index);
+      batch.forEach(pending -> changes.deleteRow(pending.row()));
+      finished =
+          finished
+              .thenCompose(unused -> views.readDirectory(directoryId, names))
+              .thenComposeAsync(
+                  view -> view.map(this::pruneOrQueue).orElse(completedFuture(null)), scheduler)
+              .thenCompose(unused -> changes.commit());
+    }
+    return finished;
+  }
+
+  /** Each tombstone of {@code view} that cannot be pruned now gets a task of its own. */
+  private CompletableFuture<Void> pruneOrQueue(DirectoryView view) {
+    List<String> names = List.copyOf(Maps.filterValues(view.slots(), Slot::hasTombstone).keySet());
+    return markers
+        .reconcileMarkers(view, null)
+        .thenCompose(unused -> pruner.pruneUnqueued(view, names))
+        .thenCompose(
+            remainingNames -> {
+              Layout layout = index.getLayout(view.directory().getId());
+              var changes = new ChangeBatch(index);
+              for (String name : remainingNames) {
+                changes.add(
+                    layout.getPartition(name),
+                    transaction ->
+                        recorder.addSlotTask(transaction, view.getSlotKey(name), Duration.ZERO));
+              }
+              return changes.commitAll("A task of directory " + layout.directoryId());
+            });
+  }
+
+  private CompletableFuture<Void> runDirectoryTasks(long directoryId, List<PendingSlot> dueTasks) {
     // After a split a slot can have a task in two partitions. The second waits for the next scan.
     Map<String, PendingSlot> tasks = new LinkedHashMap<>();
     List<StoredRow> shardTasks = new ArrayList<>();
-    for (PendingSlot pending : Lists.transform(rows, PendingSlot::parse)) {
+    for (PendingSlot pending : dueTasks) {
       if (pending.name().equals(ReconcilerKeys.SHARD_NAME)) {
         shardTasks.add(pending.row());
       } else {
@@ -67,7 +120,7 @@ record SlotTaskRunner(
                     .thenCompose(unused -> queueWalk(view.get(), shardTasks));
               }
               var changes = new ChangeBatch(index);
-              rows.forEach(changes::deleteRow);
+              dueTasks.forEach(pending -> changes.deleteRow(pending.row()));
               return changes.commit();
             },
             scheduler);

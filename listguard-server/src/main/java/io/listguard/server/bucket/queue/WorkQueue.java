@@ -60,7 +60,10 @@ public enum WorkQueue {
           new State(row.parse(DirectoryTask.parser()).getDueTimestamp());
       case SLOT_TASKS -> {
         SlotTask task = row.parse(SlotTask.parser());
-        yield new State(task.getDueTimestamp(), 1, removeEmpty(Stream.of(task.getProblem())));
+        yield new State(
+            task.getDueTimestamp(),
+            Math.max(1, task.getDeletedNamesCount()),
+            removeEmpty(Stream.of(task.getProblem())));
       }
       case CLAIMS -> {
         Claim first = row.parse(Claim.parser());

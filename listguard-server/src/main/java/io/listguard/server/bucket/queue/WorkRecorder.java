@@ -2,6 +2,7 @@ package io.listguard.server.bucket.queue;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
@@ -30,6 +31,7 @@ import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.RenameDates;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,12 +97,19 @@ public record WorkRecorder(
     SlotKey slot = removed.position().toSlotKey();
     Removal removal = removed.removal();
     Position position = removed.position();
+    boolean needsTask = !removed.replaced();
     if (entry.hasFile()) {
       ReleasedVersions.Builder versions =
           position.hasKey(entry.getFile().getObjectKey())
               ? getVersionsBefore(entry, removal.getEarliestEpochSecond())
                   .setHiddenEpochSecond(removal.getLatestEpochSecond())
               : getRenamedVersions(entry, position.parent().getRenameDates());
+      if (needsTask
+          && position.hasKey(entry.getFile().getObjectKey())
+          && !DirectoryIds.isBacked(slot.directoryId())) {
+        versions.setTombstoneDirectoryId(slot.directoryId());
+        needsTask = false;
+      }
       releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
     } else {
       DirectoryEntry directory = entry.getDirectory();
@@ -117,7 +126,7 @@ public record WorkRecorder(
           position.parent().getRenameDates());
       retainSubtree(transaction, position, removal);
     }
-    if (!removed.replaced()) {
+    if (needsTask) {
       addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
     }
   }
@@ -192,6 +201,17 @@ public record WorkRecorder(
   public void addSlotTask(Transaction transaction, SlotKey slot, Duration delay) {
     ReconcilerKeys.locateSlotTask(transaction, slot)
         .put(transaction, createSlotTask(delay).build());
+  }
+
+  /** Queues one task for the tombstones of {@code names}, under a key that no other task has. */
+  public void addPruneTask(
+      Transaction transaction, int partition, long directoryId, Collection<String> names) {
+    SlotTask task = createSlotTask(Duration.ZERO).addAllDeletedNames(names).build();
+    ByteString key =
+        ReconcilerKeys.newSlotTaskKey(index.getLayout(directoryId))
+            .add(ReconcilerKeys.SHARD_NAME + Long.toHexString(task.getToken()))
+            .build();
+    new RowAddress(partition, key).put(transaction, task);
   }
 
   /**

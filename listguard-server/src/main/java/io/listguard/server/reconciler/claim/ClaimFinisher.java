@@ -1,5 +1,7 @@
 package io.listguard.server.reconciler.claim;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.marker.MarkerFinder;
@@ -15,6 +17,7 @@ import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +49,25 @@ public record ClaimFinisher(
     decision.taskChanges.forEach(change -> change.accept(transaction));
     decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
     decision.replacedObjects.forEach(observed -> leaveObject(transaction, observed));
+    queuePrunes(transaction, row.address().partition(), decision);
     view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
+  }
+
+  private void queuePrunes(Transaction transaction, int partition, ClaimRowDecision decision) {
+    Map<Long, List<String>> namesByDirectory = new LinkedHashMap<>();
+    for (SettledClaim ended :
+        Iterables.concat(
+            decision.verifiedDeletes,
+            Lists.transform(decision.replacedObjects, ClaimObservation::settled))) {
+      long directoryId = ended.claim().getVersions().getTombstoneDirectoryId();
+      if (directoryId != 0) {
+        namesByDirectory
+            .computeIfAbsent(directoryId, unused -> new ArrayList<>())
+            .add(ReconcilerKeys.getLastName(ended.key()));
+      }
+    }
+    namesByDirectory.forEach(
+        (directoryId, names) -> recorder.addPruneTask(transaction, partition, directoryId, names));
   }
 
   private void leaveObject(Transaction transaction, ClaimObservation observed) {

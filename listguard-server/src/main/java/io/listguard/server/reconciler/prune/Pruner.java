@@ -23,6 +23,7 @@ import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.StoreRecords;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes tombstones that hide nothing any more.
@@ -51,7 +53,7 @@ public record Pruner(
     ReconcilerMonitor monitor,
     RetainedTombstones retainedTombstones,
     StoreFilter filter) {
-  private record Tombstone(String key, Removal removal, PendingSlot task) {
+  private record Tombstone(String key, Removal removal, @Nullable PendingSlot task) {
     boolean hides(ObjectSummary object) {
       long hiddenSecond =
           object.key().equals(key)
@@ -63,17 +65,47 @@ public record Pruner(
 
   public CompletableFuture<Void> pruneTombstones(
       DirectoryView view, List<PendingSlot> tasks, ChangeBatch changes) {
+    return findPrunable(
+            view, Lists.transform(tasks, task -> createTombstone(view, task.name(), task)), changes)
+        .thenAccept(
+            verified -> verified.forEach(tombstone -> removeTombstone(view, tombstone, changes)));
+  }
+
+  /**
+   * Prunes the tombstones of {@code names}, which have no tasks, and returns the names that may
+   * remain.
+   */
+  public CompletableFuture<Collection<String>> pruneUnqueued(
+      DirectoryView view, List<String> names) {
+    var changes = new ChangeBatch(recorder.index(), view::requireUnmoved);
+    Set<String> remainingNames = new LinkedHashSet<>(names);
+    return findPrunable(
+            view, Lists.transform(names, name -> createTombstone(view, name, null)), changes)
+        .thenCompose(
+            verified -> {
+              for (Tombstone tombstone : verified) {
+                removeTombstone(view, tombstone, changes);
+                remainingNames.remove(ReconcilerKeys.getLastName(tombstone.key()));
+              }
+              return changes.commitAndCheck();
+            })
+        .thenApply(committed -> committed ? remainingNames : names);
+  }
+
+  private static Tombstone createTombstone(
+      DirectoryView view, String name, @Nullable PendingSlot task) {
+    return new Tombstone(view.getHiddenPrefix() + name, view.getSlot(name).getRemoval(), task);
+  }
+
+  private CompletableFuture<List<Tombstone>> findPrunable(
+      DirectoryView view, List<Tombstone> candidates, ChangeBatch changes) {
     String prefix = view.getHiddenPrefix();
     List<Tombstone> tombstones =
-        tasks.stream()
-            .map(
-                task ->
-                    new Tombstone(
-                        prefix + task.name(), view.getSlot(task.name()).getRemoval(), task))
+        candidates.stream()
             .filter(tombstone -> clock.isSettled(tombstone.removal().getLatestEpochSecond()))
             .toList();
     if (tombstones.isEmpty()) {
-      return completedFuture(null);
+      return completedFuture(tombstones);
     }
     // The objects under a locked prefix may belong to another directory.
     return rowFinder
@@ -83,13 +115,7 @@ public record Pruner(
         .thenCompose(
             unlisted -> view.merged() ? findUnreadable(unlisted) : completedFuture(unlisted))
         .thenCompose(this::findUnreferenced)
-        .thenCompose(
-            verified ->
-                retainDirectories(verified)
-                    .thenRun(
-                        () ->
-                            verified.forEach(
-                                tombstone -> removeTombstone(view, tombstone.task(), changes))));
+        .thenCompose(verified -> retainDirectories(verified).thenApply(unused -> verified));
   }
 
   private CompletableFuture<List<Tombstone>> findUnreferenced(List<Tombstone> tombstones) {
@@ -115,14 +141,13 @@ public record Pruner(
                         findHiddenKey(tombstone, observation)
                             .thenApply(
                                 hidden -> {
-                                  hidden.ifPresent(
-                                      key ->
-                                          tombstone
-                                              .task()
-                                              .reportProblem(
-                                                  recorder,
-                                                  changes,
-                                                  Problems.describeForeignObject(key)));
+                                  PendingSlot task = tombstone.task();
+                                  if (task != null && hidden.isPresent()) {
+                                    task.reportProblem(
+                                        recorder,
+                                        changes,
+                                        Problems.describeForeignObject(hidden.get()));
+                                  }
                                   return hidden.isEmpty();
                                 })));
   }
@@ -205,13 +230,19 @@ public record Pruner(
     return retainedTombstones.retainPrefixes(seconds, filePrefixes);
   }
 
-  private void removeTombstone(DirectoryView view, PendingSlot tombstone, ChangeBatch changes) {
+  private void removeTombstone(DirectoryView view, Tombstone tombstone, ChangeBatch changes) {
+    String name = ReconcilerKeys.getLastName(tombstone.key());
+    PendingSlot task = tombstone.task();
     changes.add(
-        tombstone.row().address().partition(),
+        task != null
+            ? task.row().address().partition()
+            : recorder.index().getLayout(view.directory().getId()).getPartition(name),
         transaction -> {
-          view.requireUnchanged(transaction, tombstone.name());
-          transaction.clearSlot(view.getSlotKey(tombstone.name()));
-          tombstone.row().delete(transaction);
+          view.requireUnchanged(transaction, name);
+          transaction.clearSlot(view.getSlotKey(name));
+          if (task != null) {
+            task.row().delete(transaction);
+          }
         },
         () -> monitor.countEvent(ReconcilerMonitor.Event.PRUNED_TOMBSTONE));
   }
