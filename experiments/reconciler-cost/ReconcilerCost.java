@@ -64,7 +64,7 @@ public final class ReconcilerCost {
     }
   }
 
-  public static PeerRequest countRequest(PeerRequest request) {
+  private static PeerRequest countRequest(PeerRequest request) {
     countEvent(
         request.hasPartition()
             ? request.getPartition().getBodyCase().name()
@@ -77,6 +77,7 @@ public final class ReconcilerCost {
     for (SimulatedGroup group : FIXTURE.cluster.getGroups()) {
       group.addCommitListener(batch -> batch.getWrites().forEach(ReconcilerCost::countWrite));
     }
+    FIXTURE.cluster.setRequestFilter(ReconcilerCost::countRequest);
     Map<String, Integer> jobs = new LinkedHashMap<>();
     JOB_COUNTS.forEach(
         (size, count) -> IntStream.range(0, count).forEach(i -> jobs.put(size + "-" + i, size)));

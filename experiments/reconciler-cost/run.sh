@@ -12,7 +12,6 @@ trap 'rm -rf "$output_directory"' EXIT
 count=io.listguard.server.reconciler.ReconcilerCost.count
 
 sed -e 's/PARTITION_COUNT = 3/PARTITION_COUNT = 18/' \
-  -e "s/transactions().handle(request)/transactions().handle(${count}Request(request))/" \
   "$tests/testing/SimulatedCluster.java" > "$output_directory/SimulatedCluster.java"
 sed -e "s/return rows.get(key)/${count}Access(\"point reads\", key); &/" \
   -e "s/if (!visitor.test(/${count}Access(\"scanned rows\", row.getKey()); &/" \

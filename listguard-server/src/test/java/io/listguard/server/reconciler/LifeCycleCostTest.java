@@ -19,7 +19,7 @@ class LifeCycleCostTest {
   private final ReconcilerFixture fixture = new ReconcilerFixture(1, 2048, Map.of(), store -> {});
 
   @ParameterizedTest
-  @CsvSource({"true, 15", "false, 24"})
+  @CsvSource({"true, 11", "false, 20"})
   void rowWritesPerFileAreBounded(boolean recursiveDelete, int maxWritesPerFile) {
     var writeCount = new AtomicInteger();
     for (SimulatedGroup group : fixture.cluster.getGroups()) {

@@ -24,12 +24,12 @@ import java.util.stream.Stream;
  * and late requests. Set {@code -DseedCount} for a longer run.
  */
 abstract class RandomWorkloadTestBase {
-  private static final List<String> NAMES = List.of("a", "a.b", "_SUCCESS");
   private static final int MAX_DEPTH = 3;
 
   /** The content of each file by its key. A directory has an empty value and ends in a slash. */
   final NavigableMap<String, String> model = new TreeMap<>();
 
+  List<String> names = List.of("a", "a.b", "_SUCCESS");
   ReconcilerFixture fixture;
   RandomGenerator random;
   private int nameCount;
@@ -48,7 +48,7 @@ abstract class RandomWorkloadTestBase {
             Map.of("reconciler.upload-lease-percent", "1500"),
             bucket -> {});
     random = new SplittableRandom(seed);
-    nameCount = random.nextInt(2, NAMES.size() + 1);
+    nameCount = random.nextInt(2, names.size() + 1);
     for (int i = random.nextInt(7); i > 0; i--) {
       addExistingObject();
     }
@@ -126,7 +126,7 @@ abstract class RandomWorkloadTestBase {
   void checkListingAndPruning(Duration duration) {
     List<String> tombstones =
         Stream.concat(Stream.of(""), model.keySet().stream().filter(key -> key.endsWith("/")))
-            .flatMap(directory -> NAMES.stream().map(name -> toPath(directory + name)))
+            .flatMap(directory -> names.stream().map(name -> toPath(directory + name)))
             .filter(
                 path ->
                     fixture.explainPath(path).getIndexState() == Explanation.IndexState.TOMBSTONE)
@@ -178,7 +178,7 @@ abstract class RandomWorkloadTestBase {
   }
 
   private String drawName() {
-    return NAMES.get(random.nextInt(nameCount));
+    return names.get(random.nextInt(nameCount));
   }
 
   /** Repeated contents give different objects the same ETag. */

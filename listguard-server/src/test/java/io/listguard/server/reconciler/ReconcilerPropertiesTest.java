@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.index.format.Table;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +20,13 @@ class ReconcilerPropertiesTest extends RandomWorkloadTestBase {
     fixture.assertConvergesTo(Maps.filterKeys(model, key -> getSubtree(key).size() == 1));
     assertThat(fixture.getLagViolationCount()).isZero();
     assertThat(fixture.cluster.countRows(Table.ENTRY)).isLessThanOrEqualTo(model.size());
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void temporaryDirectoriesConverge(int seed) {
+    names = List.of("_temporary", "_tmp.a", "a");
+    bucketConvergesAndNothingReappears(seed);
   }
 
   @ParameterizedTest

@@ -21,7 +21,7 @@ public record StagingKeys(long incarnation) {
   private static final long NO_LEASE = 0;
 
   private static final Pattern FORMAT =
-      Pattern.compile("(.{1,64}-([0-9a-f]{1,15})-)" + StagingKeySuffix.PATTERN);
+      Pattern.compile("([^-]++-[^-]++-([0-9a-f]{1,15}+)-)" + StagingKeySuffix.PATTERN);
 
   private static final Pattern UNLEASED_FORMAT =
       Pattern.compile(".{1,64}-" + NO_LEASE + "-" + StagingKeySuffix.PATTERN);
