@@ -178,6 +178,9 @@ public record BacklogCounter(
       }
       if (queue == WorkQueue.PREFIX_LOCKS || queue == WorkQueue.IMPORTS) {
         backlog.addScannedKeys(row.parse(ImportTask.parser()).getScannedKeyCount());
+      } else if (queue == WorkQueue.MOVED_DIRECTORIES) {
+        backlog.addPending(
+            WorkQueue.SLOT_TASKS, row.parse(DirectoryTask.parser()).getUnvisitedCount());
       }
     }
 

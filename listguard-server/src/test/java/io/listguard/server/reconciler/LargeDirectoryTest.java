@@ -47,6 +47,7 @@ class LargeDirectoryTest {
 
     assertThat(fixture.bucket.getContents().get("small/file")).isEqualTo("rows");
     assertThat(fixture.bucket.getContents().size()).isBetween(FILE_COUNT / 2, FILE_COUNT - 1);
+    assertThat(fixture.getBacklog("/large").getNameCount()).isBetween(100L, FILE_COUNT / 2L);
   }
 
   @Test

@@ -148,11 +148,16 @@ public final class ReconcilerMonitor {
   }
 
   private synchronized long countItems(WorkQueue queue) {
-    return Maps.filterKeys(summaries, queuePartition -> queuePartition.queue() == queue)
-        .values()
-        .stream()
-        .mapToLong(summary -> summary.itemCount)
-        .sum();
+    long unvisitedCount =
+        queue == WorkQueue.SLOT_TASKS
+            ? summaries.values().stream().mapToLong(summary -> summary.unvisitedCount).sum()
+            : 0;
+    return unvisitedCount
+        + Maps.filterKeys(summaries, queuePartition -> queuePartition.queue() == queue)
+            .values()
+            .stream()
+            .mapToLong(summary -> summary.itemCount)
+            .sum();
   }
 
   private synchronized ReconcilerStatus getStatus() {
@@ -160,6 +165,7 @@ public final class ReconcilerMonitor {
     summaries.forEach(
         (queuePartition, summary) -> {
           backlog.addPending(queuePartition.queue(), summary.itemCount - summary.problemCount);
+          backlog.addPending(WorkQueue.SLOT_TASKS, summary.unvisitedCount);
           backlog.addProblems(summary.problemCount, summary.sampleProblem);
         });
     long overdueNanos =

@@ -5,6 +5,7 @@ package io.listguard.server.bucket.queue;
  */
 final class ScanSummary {
   long itemCount;
+  long unvisitedCount;
   long problemCount;
   String sampleProblem = "";
 
@@ -15,6 +16,7 @@ final class ScanSummary {
 
   void addAll(ScanSummary other) {
     itemCount += other.itemCount;
+    unvisitedCount += other.unvisitedCount;
     problemCount += other.problemCount;
     if (other.problemCount > 0) {
       sampleProblem = other.sampleProblem;
@@ -25,6 +27,7 @@ final class ScanSummary {
 
   void addRow(WorkQueue.State state, long timestamp) {
     itemCount += state.itemCount();
+    unvisitedCount += state.unvisitedCount();
     earliestDueTimestamp = Math.min(earliestDueTimestamp, state.dueTimestamp());
     if (!state.problems().isEmpty()) {
       problemCount += state.problems().size();

@@ -28,8 +28,13 @@ public enum WorkQueue {
    * @param dueTimestamp 0 for work that waits for the store's clock
    * @param itemCount the number of tasks, claims or objects in the row
    * @param problems one for each item that needs an operator
+   * @param unvisitedCount the number of names that a walk has yet to visit
    */
-  record State(long dueTimestamp, int itemCount, List<String> problems) {
+  record State(long dueTimestamp, int itemCount, List<String> problems, long unvisitedCount) {
+    State(long dueTimestamp, int itemCount, List<String> problems) {
+      this(dueTimestamp, itemCount, problems, 0);
+    }
+
     State(long dueTimestamp) {
       this(dueTimestamp, 1, List.of());
     }
@@ -56,8 +61,10 @@ public enum WorkQueue {
   State parseState(StoredRow row) {
     return switch (this) {
       case PREFIX_LOCKS, IMPORTS -> new State(0);
-      case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
-          new State(row.parse(DirectoryTask.parser()).getDueTimestamp());
+      case MOVED_DIRECTORIES, DELETED_DIRECTORIES -> {
+        DirectoryTask task = row.parse(DirectoryTask.parser());
+        yield new State(task.getDueTimestamp(), 1, List.of(), task.getUnvisitedCount());
+      }
       case SLOT_TASKS -> {
         SlotTask task = row.parse(SlotTask.parser());
         yield new State(

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
@@ -113,8 +112,16 @@ public record MovedDirectoryWalker(
           .thenApply(unused -> Optional.empty());
     }
     Transaction transaction = index.beginBackgroundTransaction();
+    long unvisitedCount =
+        (task.getResumeAfter().isEmpty() ? page.slotCount() : task.getUnvisitedCount())
+            - page.slots().size();
     StoredRow advanced =
-        row.replace(transaction, task.toBuilder().setResumeAfter(resumeAfter).build());
+        row.replace(
+            transaction,
+            task.toBuilder()
+                .setResumeAfter(resumeAfter)
+                .setUnvisitedCount(Math.max(0, unvisitedCount))
+                .build());
     return transaction
         .commit()
         .thenApply(unused -> Optional.of(new Progress(advanced, page.slots().size())));
@@ -158,7 +165,7 @@ public record MovedDirectoryWalker(
         .scanRows(
             layout.getPartitions(),
             getKey.apply(page.get(0)),
-            RowFinder.getSuccessor(getKey.apply(Iterables.getLast(page))),
+            RowFinder.getSuccessor(getKey.apply(page.get(page.size() - 1))),
             rows -> {
               rows.forEach(row -> tasks.put(ReconcilerKeys.getSlotKey(row).name(), row.address()));
               return completedFuture(true);
