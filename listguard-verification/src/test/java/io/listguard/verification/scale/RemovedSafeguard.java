@@ -15,22 +15,26 @@ import javassist.CtClass;
 /** A Java agent that removes one safeguard from an index node by replacing method bodies. */
 public enum RemovedSafeguard {
   /** Renames and deletes leave no tombstone. */
-  TOMBSTONES(new Patch("transaction.Transaction", "putTombstone", "clearSlot($1); return;")),
+  TOMBSTONES(new Patch("index.coordinator.Transaction", "putTombstone", "clearSlot($1); return;")),
 
   /** A tombstone is pruned without checking the claims or the store. */
   PRUNE_VERIFICATION(
-      new Patch("reconciler.ReconcilerConfig", "getDeleteTime", "return Duration.ZERO;"),
+      new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
       new Patch(
-          "reconciler.RowFinder",
+          "bucket.rows.RowFinder",
           "findUnreferenced",
           "return CompletableFuture.completedFuture($1);"),
       new Patch(
-          "reconciler.Pruner", "findUnlisted", "return CompletableFuture.completedFuture($2);"),
+          "reconciler.prune.Pruner",
+          "findUnlisted",
+          "return CompletableFuture.completedFuture($2);"),
       new Patch(
-          "reconciler.Pruner", "findUnreadable", "return CompletableFuture.completedFuture($1);")),
+          "reconciler.prune.Pruner",
+          "findUnreadable",
+          "return CompletableFuture.completedFuture($1);")),
 
   /** An import scans at once, instead of a lag bound after its request. */
-  IMPORT_DELAY(new Patch("reconciler.ReconcilerConfig", "lagBound", "return Duration.ZERO;"));
+  IMPORT_DELAY(new Patch("bucket.ReconcilerConfig", "lagBound", "return Duration.ZERO;"));
 
   private record Patch(String className, String methodName, String body) {}
 
