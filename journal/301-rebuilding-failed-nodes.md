@@ -30,11 +30,16 @@ During the ownership grace, a call that needs a paused store still times out, wi
 
 ## Runs
 
-`verify rebuild --workers 4`, on 6 cores with a load average of 35 to 50:
+Every run of `verify rebuild`. None had a wrong answer. The times are from each fault until all replicas were back, with the 20 s delay.
 
-| run | rebuild after the 20 s delay | checked operations | failed calls |
-| --- | --- | --- | --- |
-| 3 replicas | 9 s and 5 s | 27,710 | 4 |
+| machine | replicas | rebuilds | checked operations | failed calls | longest call |
+| --- | --- | --- | --- | --- | --- |
+| 6 shared cores, load average about 40 | 3 | 29 s, 25 s | 27,710 | 4 | 14.4 s |
+| 6 shared cores, load average about 70 | 5 | 121 s, 31 s | 23,486 | 114 | 22.9 s |
+| 32 cores, both runs at once | 3 | 26 s, 25 s | 112,027 | 0 | 3.5 s |
+| | 5 | 27 s, 26 s | 110,871 | 0 | 8.2 s |
 
-The four were recursive listings of one merged directory under renames and deletes. They began 4 to 7 s before the first fault, on cold JVMs, and
-got `SNAPSHOT_EXPIRED` until their deadline. No answer was wrong.
+- The four were recursive listings of one directory. They began 4 to 7 s before the first fault, on cold JVMs, and
+  ended with `SNAPSHOT_EXPIRED` after their deadline. A run of `verify membership` at a load average of 45 had such a listing too.
+- In the second run a restarted JVM took 65 s to listen. Its calls were refused as unavailable, or had unknown outcomes.
+- The call of 8.2 s is close to the 9 s timeout, and is not explained.

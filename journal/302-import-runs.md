@@ -35,3 +35,17 @@ The packer compares each slot with the one that unpacking would build, and leave
 Merged listings divide a prefix by its digits and take pages in any order (064-large-merged-listings.md). An import commits one resume position with each batch, so
 that would need a task row per range. Instead it guesses where the next three pages start, requests all four, and keeps those that overlap their
 predecessor. In `BatchListerTest`, 60 pages of counters or UUIDs take under 25 round trips. The commits of one directory are still serial.
+
+## 32 cores
+
+`bench large-index --import-only --max-lag 1s --listing-rate 5000`, one run each. The sizes and settings differ, and the CPU includes JIT compilation
+and the listings, so the ratio is not the gain of the code alone.
+
+| build | entries | `max-import-scans`, `max-import-entries` | entries/s | index µs per entry | listing p99 |
+| --- | --- | --- | --- | --- | --- |
+| before | 3 million | 16, 8,000 | 119,000 | 153 | 62 ms |
+| after | 10 million | 64, 32,000 | 281,000 | 75 | 129 ms |
+
+That misses both 500,000/s and a p99 of 100 ms, so the defaults stay at 16 and 8,000. The new build was not run with them on this machine.
+The nodes used 21 cores. Nothing but those two bounds lets clients go first: import batches share the batch threads and the collector's pauses with them.
+The next steps are a bound that follows the delay of the request threads, and one commit instead of three for a directory of one page.
