@@ -6,7 +6,7 @@
 A probe is a failure if the index could lose or misreport a client's file, and a warning if only direct writers, odd names or cost are affected.
 
 - A listing that is wrong and one that lags look alike, so the order is polled until the lag bound. That makes a failure slow, which is why `cluster start` omits the probe.
-- The check of a new cluster is in `cluster start`, not in the node. A node with an empty disk may be a replacement, and must not wait for a store's probes.
+- The check of a new cluster is in `cluster start`, not in the node. A node with an empty disk may be a replacement, and must not wait for a store's probes. 265 changes that.
 
 **Found.** SeaweedFS 4.18 lists `a/b` before `a +%20&<` and `a-` in a recursive listing. MinIO and Swift pass.
 

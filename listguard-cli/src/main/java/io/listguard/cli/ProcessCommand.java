@@ -1,5 +1,7 @@
 package io.listguard.cli;
 
+import io.listguard.common.Settings;
+import io.listguard.server.NodeSettings;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,6 +44,7 @@ abstract class ProcessCommand implements Callable<Integer> {
   static final class Server extends ProcessCommand {
     @Override
     void runMain(String... arguments) throws Exception {
+      NewClusterCheck.checkStoreIfNew(Settings.loadFromArguments(arguments, NodeSettings.ALL));
       io.listguard.server.IndexNode.main(arguments);
     }
   }

@@ -43,6 +43,7 @@ import java.util.function.Supplier;
 final class StoreCheck implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int LARGE_OBJECT_BYTES = ObjectStore.MIN_PART_BYTES + 1;
   private static final String WRONG_ETAG = "0".repeat(32);
 
   /** In the order of their UTF-8 bytes, which for the last two is not that of UTF-16. */
@@ -186,19 +187,37 @@ final class StoreCheck implements AutoCloseable {
         "An expired request was applied, so a paused node could delete a newer file.");
   }
 
+  /** Some stores copy a range only from an object of more than the minimum part size. */
+  private CopySource createLargeObject(String name) {
+    String key = reserveKey(name);
+    return new CopySource(
+        key,
+        store
+            .putObject(key, ByteBuffer.allocate(LARGE_OBJECT_BYTES), ObjectMetadata.EMPTY, null)
+            .join());
+  }
+
   private Outcome probeSourceConditions() {
-    String key = createObject("source").key();
+    String key = createLargeObject("source").key();
     var wrongSource = new CopySource(key, WRONG_ETAG);
-    return judgeCondition(
+    Map<String, Optional<Kind>> refusals = new LinkedHashMap<>();
+    refusals.put("read", findRefusal(store.readObject(key, WRONG_ETAG, 0, ByteBuffer.allocate(1))));
+    refusals.put(
+        "copy",
         findRefusal(
-                    store.copyObject(
-                        wrongSource, reserveKey("source-copy"), ObjectMetadata.EMPTY, null))
-                .isPresent()
-            && findRefusal(store.readObject(key, WRONG_ETAG, 0, ByteBuffer.allocate(1)))
-                .isPresent(),
-        "A read and a copy of another ETag are refused.",
+            store.copyObject(wrongSource, reserveKey("source-copy"), ObjectMetadata.EMPTY, null)));
+    refusals.put(
+        "part copy",
+        findRefusal(
+            store.copyPart(
+                createUpload("source-part"), 1, wrongSource, 0, LARGE_OBJECT_BYTES, null)));
+    refusals.values().removeIf(Optional::isPresent);
+    return judgeCondition(
+        refusals.isEmpty(),
+        "A read, a copy and a part copy of another ETag are refused.",
         Verdict.FAILURE,
-        "A read or a copy ignores its ETag, so a file could get another version's bytes.");
+        "The ETag is ignored on %s, so a file could get another version's bytes."
+            .formatted(String.join(", ", refusals.keySet())));
   }
 
   private Outcome probeWriteConditions() {
@@ -236,26 +255,26 @@ final class StoreCheck implements AutoCloseable {
   }
 
   private Outcome probeMultipartCopy() {
-    // Some stores copy a range only from an object of more than the minimum part size.
-    int length = ObjectStore.MIN_PART_BYTES + 1;
-    String key = reserveKey("large");
-    var source =
-        new CopySource(
-            key,
-            store.putObject(key, ByteBuffer.allocate(length), ObjectMetadata.EMPTY, null).join());
+    CopySource source = createLargeObject("large");
     MultipartUpload completed = createUpload("completed");
-    UploadedPart part = store.copyPart(completed, 1, source, 0, length, null).join();
+    UploadedPart part = store.copyPart(completed, 1, source, 0, LARGE_OBJECT_BYTES, null).join();
     store.completeUpload(completed, List.of(part), null).join();
     MultipartUpload aborted = createUpload("aborted");
-    part = store.copyPart(aborted, 1, source, 0, length, null).join();
+    part = store.copyPart(aborted, 1, source, 0, LARGE_OBJECT_BYTES, null).join();
     if (measureLag(() -> !store.listUploads(aborted.key(), null).join().uploads().isEmpty())
         .isEmpty()) {
       return new Outcome(
           Verdict.FAILURE, "An unfinished upload is not listed, so a late copy cannot be stopped.");
     }
     store.abortUpload(aborted, null).join();
+    // Ceph refuses with a 500, which leaves the outcome to a HEAD.
+    boolean failed =
+        store
+            .completeUpload(aborted, List.of(part), null)
+            .handle((etag, failure) -> failure != null)
+            .join();
     return judgeCondition(
-        findRefusal(store.completeUpload(aborted, List.of(part), null)).isPresent(),
+        failed && findRefusal(store.headObject(aborted.key())).isPresent(),
         "Parts are copied, uploads are listed, and an aborted one cannot complete.",
         Verdict.FAILURE,
         "An aborted upload was completed, so a late copy could replace a newer file.");

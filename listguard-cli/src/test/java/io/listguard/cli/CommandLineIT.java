@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -118,6 +119,27 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
     assertThat(
             readOutput("listguard wait /awaited --timeout 1m & listguard mkdir /awaited; wait $!"))
         .isEmpty();
+  }
+
+  @Test
+  void serverOfANewClusterRefusesAStoreThatIgnoresCopyConditions() throws IOException {
+    try (var simulator = LocalCluster.open(directory.resolve(CLUSTER)).connectSimulator()) {
+      simulator.configure(Map.of("simulator.quirks", "ignored-copy-conditions"));
+      try {
+        assertFailure(
+            """
+            mkdir unsafe
+            sed 's/^cluster.incarnation=.*/cluster.incarnation=7/' \\
+              "$cluster/index-0/index-0.properties" > unsafe/index.properties
+            listguard server --config unsafe/index.properties >&2
+            """,
+            1,
+            "The ETag is ignored on copy, part copy");
+      } finally {
+        simulator.configure(Map.of("simulator.quirks", ""));
+      }
+    }
+    assertThat(directory.resolve("unsafe/data")).doesNotExist();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.client.FakeIndex.Fault;
 import io.listguard.common.Futures;
+import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,19 @@ class RetryTest {
     assertThat(awaitFailure(putFile())).isEmpty();
     index.faultOfNode = node -> node == 0 ? Fault.NO_QUORUM : Fault.CONNECTION_REFUSED;
     assertThat(awaitFailure(putFile())).contains(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void lostOperatorRequestHasAnUnknownOutcomeOnlyIfItHasAnEffect() {
+    index.faultOfNode = node -> Fault.REQUEST_LOST;
+    Duration timeout = Duration.ofSeconds(5);
+    var status = AdminRequest.newBuilder().setGetClusterStatus(true).build();
+    var revocation = AdminRequest.newBuilder().setRevokeTokenId("id").build();
+
+    assertThat(awaitFailure(client.sendAdminAsync(status, timeout)))
+        .contains(ErrorCode.UNAVAILABLE);
+    assertThat(awaitFailure(client.sendAdminAsync(revocation, timeout)))
+        .contains(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

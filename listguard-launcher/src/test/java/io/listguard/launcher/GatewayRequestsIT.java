@@ -208,7 +208,7 @@ class GatewayRequestsIT {
         s3.createMultipartUpload(create -> create.bucket(bucket).key("copy/target")).uploadId();
     for (String range : List.of("bytes=2-1", "bytes=0-4", "bytes=1-", "0-1")) {
       assertError(
-          "InvalidArgument",
+          range.equals("bytes=0-4") ? "InvalidRange" : "InvalidArgument",
           () ->
               s3.uploadPartCopy(
                   copy ->

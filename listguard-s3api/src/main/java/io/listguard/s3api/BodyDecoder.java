@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Removes aws-chunked framing from a body, and verifies its signatures and checksums. */
 final class BodyDecoder {
@@ -19,6 +20,7 @@ final class BodyDecoder {
   private static final int MAX_TRAILER_COUNT = 8;
   private static final String EMPTY_HASH = Hashing.sha256().hashBytes(new byte[0]).toString();
   private static final String CONTENT_MD5 = "content-md5";
+  private static final Pattern MD5_FORMAT = Pattern.compile("[A-Za-z0-9+/]{22}==");
   private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature";
 
   private final HttpHeaders headers;
@@ -46,6 +48,10 @@ final class BodyDecoder {
     signed = !payloadHash.contains(SignatureV4.UNSIGNED_PAYLOAD);
     chunkRemaining = chunked ? 0 : Long.MAX_VALUE;
     if (headers.contains(CONTENT_MD5)) {
+      if (!MD5_FORMAT.matcher(headers.get(CONTENT_MD5)).matches()) {
+        throw new S3Exception(
+            S3Exception.Code.INVALID_DIGEST, "Content-MD5 is not 16 bytes in Base64");
+      }
       checksums.put(CONTENT_MD5, Checksum.MD5.createDigest());
     }
     for (Checksum checksum : Checksum.values()) {

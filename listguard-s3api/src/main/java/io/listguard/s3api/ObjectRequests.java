@@ -41,6 +41,9 @@ final class ObjectRequests {
                   .set("accept-ranges", "bytes");
               AttributeHeaders.formatResponse(reader.getHead(), response.headers);
               AttributeHeaders.applyOverrides(request, response.headers);
+              if (request.parameters().containsKey("partNumber") && object.etag().endsWith("-1")) {
+                response.headers.set("x-amz-mp-parts-count", 1);
+              }
               if (range != null) {
                 response.headers.set(
                     "content-range",
@@ -154,10 +157,9 @@ final class ObjectRequests {
         .thenCompose(
             reader -> {
               ObjectSummary object = reader.getHead().summary();
-              if (!checkConditions(request.headers(), "x-amz-copy-source-", object)) {
-                throw new S3Exception(
-                    S3Exception.Code.PRECONDITION_FAILED, "The copy source is not modified");
-              }
+              backend.checkCopySource(
+                  request.headers().get("x-amz-copy-source-if-match"),
+                  () -> checkSourceConditions(request, object));
               ByteRange range = selectCopyRange(request, object);
               if (range.length() > ObjectStore.MAX_REQUEST_BYTES) {
                 throw new S3Exception(
@@ -173,6 +175,13 @@ final class ObjectRequests {
                     .add("ETag", S3Response.quoteEtag(etag))
                     .add("LastModified", backend.getTime())
                     .toResponse(200));
+  }
+
+  private static void checkSourceConditions(RequestHead request, ObjectSummary source) {
+    if (!checkConditions(request.headers(), "x-amz-copy-source-", source)) {
+      throw new S3Exception(
+          S3Exception.Code.PRECONDITION_FAILED, "The copy source is not modified");
+    }
   }
 
   private CompletableFuture<S3Backend.ObjectWriter> openCopyWriter(
@@ -197,7 +206,8 @@ final class ObjectRequests {
     }
     ByteRange range = ByteRange.parse(header, Long.MAX_VALUE);
     if (range == null || range.offset() + range.length() > source.size()) {
-      throw new IllegalArgumentException(
+      throw new S3Exception(
+          range == null ? S3Exception.Code.INVALID_ARGUMENT : S3Exception.Code.INVALID_RANGE,
           "x-amz-copy-source-range "
               + header
               + " is not within a source of "

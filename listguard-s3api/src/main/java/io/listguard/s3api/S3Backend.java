@@ -71,6 +71,11 @@ public interface S3Backend {
     return request.get();
   }
 
+  /** Runs {@code conditions}, which throws if one on the source of a copy is false. */
+  default void checkCopySource(@Nullable String expectedEtag, Runnable conditions) {
+    conditions.run();
+  }
+
   /** With {@code headOnly}, the caller does not read. */
   CompletableFuture<ObjectReader> openReader(String key, boolean headOnly);
 

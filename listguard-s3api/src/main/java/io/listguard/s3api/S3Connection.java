@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private final Deque<HttpObject> inbound = new ArrayDeque<>();
   private @Nullable Exchange exchange;
   private @Nullable Throwable rejection;
+  private String requestId = "";
   private boolean headRequest;
   private boolean keepAlive;
   private boolean busy;
@@ -91,6 +93,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void startExchange(HttpRequest request) {
+    requestId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     keepAlive = HttpUtil.isKeepAlive(request);
     headRequest = request.method().equals(HttpMethod.HEAD);
     rejection = null;
@@ -197,6 +200,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     } else {
       sendResponse(
           S3Errors.describe(new XmlBuilder("Error"), error)
+              .add("RequestId", requestId)
               .toResponse(error.getCode().getHttpStatus()));
     }
   }
@@ -205,6 +209,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     response
         .headers
         .set("date", DATES.get(clock.instant().getEpochSecond()))
+        .set("x-amz-request-id", requestId)
         .set("content-length", response.range.length());
     var head =
         new DefaultHttpResponse(

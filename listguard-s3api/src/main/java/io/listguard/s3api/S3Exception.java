@@ -14,6 +14,7 @@ public final class S3Exception extends RuntimeException {
     INTERNAL_ERROR(500),
     INVALID_ACCESS_KEY_ID(403),
     INVALID_ARGUMENT(400),
+    INVALID_DIGEST(400),
     INVALID_OBJECT_STATE(403),
     INVALID_PART(400),
     INVALID_PART_NUMBER(416),

@@ -26,7 +26,8 @@ record Behavior(
     Duration slowBodyDelay,
     ConditionMode conditions,
     List<String> droppedHeaders,
-    List<String> archiveClasses) {
+    List<String> archiveClasses,
+    List<Quirk> quirks) {
 
   static Behavior parse(Settings settings) {
     return new Behavior(
@@ -50,6 +51,7 @@ record Behavior(
         settings.get(SimulatorSettings.SLOW_BODY_DELAY),
         settings.get(SimulatorSettings.CONDITIONS),
         settings.get(SimulatorSettings.DROPPED_HEADERS),
-        settings.get(SimulatorSettings.ARCHIVE_CLASSES));
+        settings.get(SimulatorSettings.ARCHIVE_CLASSES),
+        settings.get(SimulatorSettings.QUIRKS));
   }
 }

@@ -17,6 +17,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.WriteMode;
@@ -128,31 +129,44 @@ public final class InMemoryObjectStore implements ObjectStore {
     };
   }
 
-  private CompletableFuture<S3Backend.ObjectReader> openVersion(
-      String key, @Nullable String expectedEtag) {
+  private static void checkVersion(
+      S3Backend.ObjectReader reader,
+      @Nullable String expectedEtag,
+      @Nullable Instant expectedDate) {
+    ObjectSummary object = reader.getHead().summary();
+    if (expectedEtag != null && !expectedEtag.equals(object.etag())) {
+      throw new S3Exception(
+          S3Exception.Code.PRECONDITION_FAILED, "The ETag is not " + expectedEtag);
+    }
+    if (expectedDate != null && !expectedDate.equals(object.lastModified())) {
+      throw new S3Exception(
+          S3Exception.Code.PRECONDITION_FAILED, "The date is not " + expectedDate);
+    }
+  }
+
+  private CompletableFuture<S3Backend.ObjectReader> openChecked(
+      String key, Consumer<S3Backend.ObjectReader> check) {
     return bucket
         .openReader(key, /* headOnly= */ false)
         .thenApply(
             reader -> {
-              if (expectedEtag != null && !expectedEtag.equals(reader.getHead().summary().etag())) {
-                throw new S3Exception(
-                    S3Exception.Code.PRECONDITION_FAILED, "The ETag is not " + expectedEtag);
-              }
+              check.accept(reader);
               return reader;
             });
   }
 
+  private CompletableFuture<S3Backend.ObjectReader> openVersion(
+      String key, @Nullable String expectedEtag) {
+    return openChecked(key, reader -> checkVersion(reader, expectedEtag, null));
+  }
+
   private CompletableFuture<S3Backend.ObjectReader> openSource(CopySource source) {
-    return openVersion(source.key(), source.expectedEtag())
-        .thenApply(
-            reader -> {
-              Instant date = source.expectedLastModified();
-              if (date != null && !date.equals(reader.getHead().summary().lastModified())) {
-                throw new S3Exception(
-                    S3Exception.Code.PRECONDITION_FAILED, "The date is not " + date);
-              }
-              return reader;
-            });
+    String etag = source.expectedEtag();
+    return openChecked(
+        source.key(),
+        reader ->
+            bucket.checkCopySource(
+                etag, () -> checkVersion(reader, etag, source.expectedLastModified())));
   }
 
   private static ByteRange selectRange(S3Backend.ObjectReader reader, long offset, long length) {

@@ -164,6 +164,10 @@ final class MultipartUploads {
             });
   }
 
+  CompletableFuture<UploadPage> listForKey(String key, @Nullable MultipartUpload startAfter) {
+    return list(key + '\0', startAfter);
+  }
+
   CompletableFuture<UploadPage> list(String prefix, @Nullable MultipartUpload startAfter) {
     var range =
         KeyRange.newBuilder()

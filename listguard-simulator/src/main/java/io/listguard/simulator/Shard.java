@@ -242,7 +242,10 @@ final class Shard {
     for (int i = 0; i < versions.size(); i++) {
       KeyVersion version = versions.get(i);
       if (Math.max(version.getListSettleMillis(), version.getReadSettleMillis()) <= now) {
-        firstKept = version.hasObject() || generated.findObject(key) != null ? i : i + 1;
+        firstKept =
+            version.hasObject() || keepsPrefix(key) || generated.findObject(key) != null
+                ? i
+                : i + 1;
       }
     }
     storage.putHistory(
@@ -258,6 +261,11 @@ final class Shard {
             failure -> {});
       }
     }
+  }
+
+  private boolean keepsPrefix(ByteString deletedKey) {
+    return faults.getBehavior().quirks().contains(Quirk.EMPTY_PREFIXES)
+        && !deletedKey.startsWith(Keys.INTERNAL_PREFIX);
   }
 
   private void listKeys(KeyRange range, boolean consistent, ShardResponse.Builder page) {
@@ -285,7 +293,10 @@ final class Shard {
             stored != null
                 ? chooseObject(key, stored.getValue(), consistent, KeyVersion::getListSettleMillis)
                 : router.getShard(key) == shardIndex ? generated.getObject(generatedIndex) : null;
-        ByteString commonPrefix = object == null ? null : findCommonPrefix(range, key);
+        ByteString commonPrefix =
+            object != null || (stored != null && !consistent && keepsPrefix(key))
+                ? findCommonPrefix(range, key)
+                : null;
         if (commonPrefix != null) {
           page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
           position = Keys.getPrefixEnd(commonPrefix);

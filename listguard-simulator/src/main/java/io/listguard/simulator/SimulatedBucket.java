@@ -66,6 +66,28 @@ final class SimulatedBucket implements S3Backend {
     return faults.run(operation, key, hasBody, request);
   }
 
+  private boolean hasQuirk(Quirk quirk) {
+    return faults.getBehavior().quirks().contains(quirk);
+  }
+
+  private ByteString toStoredKey(String key) {
+    return ByteString.copyFromUtf8(
+        hasQuirk(Quirk.BACKSLASH_AS_SLASH) ? key.replace('\\', '/') : key);
+  }
+
+  @Override
+  public void checkCopySource(@Nullable String expectedEtag, Runnable conditions) {
+    if (expectedEtag != null
+        && expectedEtag.contains("-")
+        && hasQuirk(Quirk.MULTIPART_ETAG_MISMATCH)) {
+      throw new S3Exception(
+          S3Exception.Code.PRECONDITION_FAILED, "The ETag is not " + expectedEtag);
+    }
+    if (!hasQuirk(Quirk.IGNORED_COPY_CONDITIONS)) {
+      conditions.run();
+    }
+  }
+
   private void logAccess(S3Operation operation, String key, int resultCount) {
     log.accept(
         new LoggedRequest(scheduler.currentTimeMillis(), operation, key, resultCount, "", ""));
@@ -74,7 +96,7 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public CompletableFuture<ObjectReader> openReader(String key, boolean headOnly) {
     return router
-        .readKey(ByteString.copyFromUtf8(key), false)
+        .readKey(toStoredKey(key), false)
         .thenApply(
             object -> {
               logAccess(
@@ -106,7 +128,7 @@ final class SimulatedBucket implements S3Backend {
   }
 
   private KeyWrite.Builder createWrite(String key, WriteCondition condition) {
-    var write = KeyWrite.newBuilder().setKey(ByteString.copyFromUtf8(key));
+    var write = KeyWrite.newBuilder().setKey(toStoredKey(key));
     ConditionMode mode = faults.getBehavior().conditions();
     if (condition.equals(WriteCondition.NONE) || mode == ConditionMode.IGNORE) {
       return write;
@@ -247,6 +269,8 @@ final class SimulatedBucket implements S3Backend {
   @Override
   public CompletableFuture<UploadPage> listUploads(
       String prefix, @Nullable MultipartUpload startAfter) {
-    return uploads.list(prefix, startAfter);
+    return !prefix.isEmpty() && hasQuirk(Quirk.EXACT_UPLOAD_PREFIX)
+        ? uploads.listForKey(prefix, startAfter)
+        : uploads.list(prefix, startAfter);
   }
 }

@@ -132,6 +132,13 @@ public final class SimulatorSettings {
           "",
           "The storage classes whose objects cannot be read or copied, such as `GLACIER`.");
 
+  public static final Setting<List<Quirk>> QUIRKS =
+      new Setting<>(
+          "simulator.quirks",
+          ValueType.ofEnum(Quirk.class).toList(),
+          "",
+          "The deviations of real stores that it imitates.");
+
   public static final List<Setting<?>> BEHAVIOR =
       List.of(
           LAG_MODE,
@@ -153,7 +160,8 @@ public final class SimulatorSettings {
           SLOW_BODY_DELAY,
           CONDITIONS,
           DROPPED_HEADERS,
-          ARCHIVE_CLASSES);
+          ARCHIVE_CLASSES,
+          QUIRKS);
 
   public static final List<Setting<?>> ALL =
       ImmutableList.<Setting<?>>builder()

@@ -102,6 +102,21 @@ class ConsistencyModelTest {
   }
 
   @Test
+  void quirksChangeKeysPrefixesAndUploadListings() {
+    configure(SimulatorSettings.QUIRKS, "backslash-as-slash,empty-prefixes,exact-upload-prefix");
+    putText("a/b\\c", "1");
+    assertThat(readText("a/b/c")).isEqualTo("1");
+    world.await(store.deleteObject("a/b/c", null));
+    world.await(store.createUpload("a/upload", ObjectMetadata.EMPTY, null));
+    world.runFor(LAG.multipliedBy(2));
+
+    assertThat(listKeys("a/")).containsExactly("a/b/");
+    assertThat(listKeys("a/b/")).isEmpty();
+    assertThat(world.await(store.listUploads("a/", null)).uploads()).isEmpty();
+    assertThat(world.await(store.listUploads("a/upload", null)).uploads()).hasSize(1);
+  }
+
+  @Test
   void newKeyIsReadableBeforeItIsListed() {
     putText("a/f", "1");
     assertThat(readText("a/f")).isEqualTo("1");

@@ -39,21 +39,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link ObjectStore} over the S3 protocol. */
 public final class S3ObjectStore implements ObjectStore {
+  /** Only Ceph appends its instance and zone to a request id of this form. */
+  private static final Pattern CEPH_REQUEST_ID = Pattern.compile("tx[0-9a-f]{21}-[0-9a-f]{10}-.+");
+
   private final S3Config config;
   private final RequestSigner.Key fixedKey;
   private final @Nullable CredentialsCache credentials;
   private final RequestSigner signer;
   private final HttpConnectionPool connections;
+  private final DeleteBatcher deleteBatcher;
 
   /** The store's clock minus ours, as of the last refusal. It keeps signatures valid under skew. */
   private volatile long clockOffsetMillis;
 
   /** Whether the store has refused a body for its missing digest, as under Object Lock. */
   private volatile boolean requiresDigest;
+
+  /**
+   * Whether a listing or a reading of the clock came from Ceph. Version 16 ignores S3's conditions
+   * on the source of a copy. It has its own header for a whole object, and none for a part.
+   */
+  private volatile boolean isCeph;
 
   public S3ObjectStore(S3Config config) {
     this(config, EventLoops.getShared());
@@ -79,6 +90,7 @@ public final class S3ObjectStore implements ObjectStore {
     fixedKey = new RequestSigner.Key(config.credentials());
     credentials = provider == null ? null : new CredentialsCache(provider, Ticker.systemTicker());
     signer = new RequestSigner(config);
+    deleteBatcher = new DeleteBatcher(config.idleTimeout(), Ticker.systemTicker());
     connections = new HttpConnectionPool(config, eventLoops);
   }
 
@@ -238,6 +250,8 @@ public final class S3ObjectStore implements ObjectStore {
     return sendCopy(
         createRequest(PUT, key, deadline)
             .setWriteMode(mode)
+            .addHeader(
+                "x-amz-copy-if-match", isCeph ? S3Format.quoteEtag(source.expectedEtag()) : null)
             .addHeader("x-amz-metadata-directive", "REPLACE")
             .addHeader(
                 "x-amz-tagging-directive",
@@ -285,6 +299,11 @@ public final class S3ObjectStore implements ObjectStore {
     if (keys.isEmpty() || !keys.stream().allMatch(S3Format::isValidInXml)) {
       return deleteSeparately(keys, deadline);
     }
+    return deleteBatcher.deleteKeys(keys, batch -> sendBatchDelete(batch, deadline));
+  }
+
+  private CompletableFuture<Map<String, ObjectStoreException>> sendBatchDelete(
+      List<String> keys, @Nullable Instant deadline) {
     ByteBuffer body = S3Format.formatDeleteRequest(keys);
     return sendForXml(
         new S3Request(POST, "", deadline)
@@ -354,7 +373,24 @@ public final class S3ObjectStore implements ObjectStore {
         createUploadRequest(PUT, upload, deadline)
             .addParameter("partNumber", partNumber)
             .addHeader("x-amz-copy-source-range", "bytes=" + offset + "-" + (offset + length - 1));
-    return sendCopy(request, source).thenApply(etag -> new UploadedPart(partNumber, etag));
+    return sendCopy(request, source)
+        .thenCompose(
+            etag ->
+                verifyPartSource(source).thenApply(unused -> new UploadedPart(partNumber, etag)));
+  }
+
+  /**
+   * A part has no effect before its upload is completed, so its source can be checked afterwards.
+   */
+  private CompletableFuture<Void> verifyPartSource(CopySource source) {
+    if (!isCeph || source.expectedEtag() == null) {
+      return completedFuture(null);
+    }
+    return sendForHeaders(
+            createRequest(HEAD, source.key(), null)
+                .addHeader("if-match", S3Format.quoteEtag(source.expectedEtag())),
+            headers -> headers)
+        .thenRun(() -> {});
   }
 
   @Override
@@ -465,6 +501,12 @@ public final class S3ObjectStore implements ObjectStore {
     }
     return reader.result.whenComplete(
         (value, failure) -> {
+          if (reader.request.key.isEmpty()
+              && CEPH_REQUEST_ID
+                  .matcher(reader.getHeaders().get("x-amz-request-id", ""))
+                  .matches()) {
+            isCeph = true;
+          }
           Long storeMillis = failure == null ? null : reader.getHeaders().getTimeMillis("date");
           if (storeMillis != null) {
             clockOffsetMillis = storeMillis - System.currentTimeMillis();

@@ -28,6 +28,7 @@ final class MockServer implements AutoCloseable {
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply> handler = request -> Reply.EMPTY;
+  volatile String requestId = "1";
   private final HttpServer server;
 
   MockServer() throws IOException {
@@ -42,6 +43,7 @@ final class MockServer implements AutoCloseable {
             requests.add(request);
             Reply reply = handler.apply(request);
             exchange.getResponseHeaders().add("etag", "\"etag\"");
+            exchange.getResponseHeaders().add("x-amz-request-id", requestId);
             exchange.sendResponseHeaders(reply.status(), 0);
             exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
           }

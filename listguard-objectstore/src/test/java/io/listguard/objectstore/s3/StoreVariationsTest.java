@@ -3,6 +3,7 @@ package io.listguard.objectstore.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.objectstore.CopySource;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
@@ -48,6 +49,32 @@ class StoreVariationsTest {
     assertThat(store.listUploads("a/", null).join().uploads())
         .extracting(UploadPage.PendingUpload::upload)
         .containsExactly(new MultipartUpload("a/1", "id"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-100d-default, true", "'', false"})
+  void sourceOfACopyIsCheckedDifferentlyOnlyOnCeph(String idSuffix, boolean isCeph) {
+    server.requestId = "tx0000041ca2518756b4b03-006b420fc5" + idSuffix;
+    server.handler =
+        request ->
+            request.headers().containsKey("if-match")
+                ? new Reply(412, "")
+                : new Reply(200, "<R><ETag>a</ETag></R>");
+    var source = new CopySource("source", "old");
+    store.readClock().join();
+
+    store.copyObject(source, "key", ObjectMetadata.EMPTY, null).join();
+    assertThat(server.getLastRequest().headers().containsKey("x-amz-copy-if-match"))
+        .isEqualTo(isCeph);
+    assertThat(
+            store
+                .copyPart(new MultipartUpload("key", "id"), 1, source, 0, 1, null)
+                .handle(
+                    (part, failure) ->
+                        failure != null
+                            && ObjectStoreException.hasKind(failure, Kind.PRECONDITION_FAILED))
+                .join())
+        .isEqualTo(isCeph);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.listguard.common.ConcurrencyLimiter;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectSummary;
@@ -38,6 +39,7 @@ import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -288,7 +290,25 @@ public record PageChecker(
       }
       return rowFinder
           .isPrefixLocked(view.getHiddenPrefix())
-          .thenCompose(locked -> locked ? completedFuture(null) : reportUnowned(hidden, shadowed));
+          .thenCompose(
+              locked ->
+                  locked
+                      ? completedFuture(null)
+                      : removeEmptyPrefixes(hidden.keySet(), objectKeys)
+                          .thenCompose(unused -> reportUnowned(hidden, shadowed)));
+    }
+
+    /**
+     * Removes those of {@code keys} that the store lists only as a common prefix without objects.
+     */
+    private CompletableFuture<Void> removeEmptyPrefixes(Set<String> keys, Set<String> objectKeys) {
+      return Futures.filterAll(
+              List.copyOf(keys),
+              key ->
+                  Collections.disjoint(objectKeys, ReconcilerKeys.getKeyForms(key))
+                      ? probe.hasObject(key + "/")
+                      : completedFuture(true))
+          .thenAccept(occupied -> keys.retainAll(new HashSet<>(occupied)));
     }
 
     /** An owned object is no fault: it belongs to a renamed file, or is about to be deleted. */

@@ -45,7 +45,11 @@ public record OwnershipObjects(
   }
 
   String getOwnKey() {
-    return PREFIX + Long.toHexString(config.incarnation());
+    return formatKey(config.incarnation());
+  }
+
+  public static String formatKey(long incarnation) {
+    return PREFIX + Long.toHexString(incarnation);
   }
 
   Duration getCheckInterval() {

@@ -12,7 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Keeps a data directory to one process, one node, one cluster and one format version. */
-final class DataDirectory {
+public final class DataDirectory {
+  private static final String IDENTITY_FILE_NAME = "identity";
   private static final int FORMAT_VERSION = 2;
 
   /**
@@ -21,6 +22,11 @@ final class DataDirectory {
   private static final int PREVIOUS_FORMAT_VERSION = 1;
 
   private DataDirectory() {}
+
+  /** Returns whether a node has ever started in {@code directory}. */
+  public static boolean isInitialized(Path directory) {
+    return Files.exists(directory.resolve(IDENTITY_FILE_NAME));
+  }
 
   /** Creates and locks the directory. Closing the result releases the lock. */
   static Closeable acquireLock(Path directory) throws IOException {
@@ -43,7 +49,7 @@ final class DataDirectory {
    */
   static void checkIdentity(ReplicationConfig config) throws IOException {
     String expected = formatIdentity(FORMAT_VERSION, config);
-    Path file = config.directory().resolve("identity");
+    Path file = config.directory().resolve(IDENTITY_FILE_NAME);
     if (!Files.exists(file)
         || Files.readString(file).strip().equals(formatIdentity(PREVIOUS_FORMAT_VERSION, config))) {
       DurableFiles.writeFile(file, (expected + "\n").getBytes(UTF_8));

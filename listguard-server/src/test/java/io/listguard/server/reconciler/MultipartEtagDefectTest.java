@@ -2,27 +2,24 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.listguard.objectstore.CopySource;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.write.MultipartEtagDefect;
 import io.listguard.simulator.SimulatorSettings;
+import java.lang.reflect.Method;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MultipartEtagDefectTest {
   private static final String CONTENT = "x".repeat(ObjectStore.MIN_PART_BYTES + 1);
 
-  /** Makes each multipart ETag in a condition differ from the stored one, as it does on Swift. */
-  private static void corruptEtags(Object[] arguments, boolean delete) {
-    for (int i = 0; arguments != null && i < arguments.length; i++) {
-      if (arguments[i] instanceof CopySource source
-          && source.expectedEtag() != null
-          && source.expectedEtag().contains("-")) {
-        arguments[i] = new CopySource(source.key(), "other");
-      } else if (delete && i == 2 && arguments[i] instanceof String etag && etag.contains("-")) {
-        arguments[i] = "other";
-      }
+  /** Makes a multipart ETag in a delete's condition differ from the stored one, as on Swift. */
+  private static void corruptDeleteEtag(Method method, Object[] arguments) {
+    if (method.getName().equals("deleteObject")
+        && arguments.length > 2
+        && arguments[2] instanceof String etag
+        && etag.contains("-")) {
+      arguments[2] = "other";
     }
   }
 
@@ -32,8 +29,8 @@ class MultipartEtagDefectTest {
         new ReconcilerFixture(
             1, 200, Map.of("reconciler.max-single-copy-size", "5MiB"), bucket -> {});
     fixture.bucket.getControl().configure(Map.of(SimulatorSettings.CONDITIONS.key(), "honor"));
-    fixture.bucket.setCallListener(
-        (method, arguments) -> corruptEtags(arguments, method.getName().equals("deleteObject")));
+    fixture.bucket.setCallListener(MultipartEtagDefectTest::corruptDeleteEtag);
+    fixture.bucket.setQuirks("multipart-etag-mismatch");
     fixture.putFile("/first", CONTENT);
     fixture.assertConvergesTo(Map.of("first", CONTENT));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
@@ -52,12 +53,38 @@ class RetainedTombstoneTest {
 
   @Test
   void commonPrefixWithoutObjectsNeitherStopsConvergenceNorReturns() {
-    bucket.setStalePrefixes(initialObjects);
+    bucket.setQuirks("empty-prefixes");
     removeFiles();
     fixture.world.runFor(RETENTION.multipliedBy(2));
     assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
     assertThat(fixture.getLagViolationCount()).isZero();
     fixture.assertConvergesTo(Map.of("d/b2", "d/b", "d/keep", "d/keep"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fsckReportsARemovedDirectoryOnlyIfItsPrefixHasAnObject(boolean imported) {
+    bucket.setQuirks("empty-prefixes");
+    if (imported) {
+      importDirectory();
+    }
+    removeFiles();
+
+    assertThat(fixture.runFsck(false).findings()).isEmpty();
+    importDirectory();
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/b2", "d/keep");
+    assertThat(
+            fixture
+                .sendOverlay(OverlayRequest.newBuilder().setGetHiddenObjects("/"))
+                .getHiddenObjects()
+                .getObjectsList())
+        .isEmpty();
+
+    bucket.putObject("d/tree/sub/direct", "direct");
+    fixture.world.runFor(LAG);
+    assertThat(fixture.runFsck(false).findings().keySet())
+        .extracting(Finding::getPath)
+        .containsExactly("/d/tree");
   }
 
   @Test

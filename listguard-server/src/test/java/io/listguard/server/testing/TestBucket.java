@@ -46,7 +46,7 @@ public final class TestBucket {
   private final Map<String, Duration> listingDelays = new HashMap<>();
   private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
   private List<ObjectSummary> staleObjects = List.of();
-  private boolean onlyStalePrefixes;
+
   private boolean faulty;
   private double delayRate;
   private long lastDelayEndNanos;
@@ -103,10 +103,8 @@ public final class TestBucket {
     staleObjects = objects;
   }
 
-  /** Makes the stale objects show only as common prefixes, as deleted versions do on MinIO. */
-  public void setStalePrefixes(List<ObjectSummary> objects) {
-    staleObjects = objects;
-    onlyStalePrefixes = true;
+  public void setQuirks(String quirks) {
+    getControl().configure(Map.of(SimulatorSettings.QUIRKS.key(), quirks));
   }
 
   private ListPage addStaleObjects(ListRequest request, ListPage page) {
@@ -123,7 +121,7 @@ public final class TestBucket {
             request.delimiter().isEmpty() ? -1 : key.indexOf('/', request.prefix().length());
         if (slash >= 0) {
           prefixes.add(key.substring(0, slash + 1));
-        } else if (!onlyStalePrefixes) {
+        } else {
           objects.putIfAbsent(key, object);
         }
       }

@@ -369,6 +369,7 @@ public class NightlyCommand extends ScenarioCommand {
   private Map<String, Number> measureStep(
       ScenarioContext context, NightlyMeasurement measurement, Map<String, Boolean> setupResults)
       throws IOException {
+    context.logProgress("measuring for " + Units.formatDuration(getMeasuredTime()));
     Map<String, Number> figures = measurement.run(getMeasuredTime());
     var conditions = new NightlyConditions(figures);
     if (getProfile() == NightlyProfile.PRODUCTION) {

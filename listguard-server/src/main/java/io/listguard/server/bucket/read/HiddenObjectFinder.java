@@ -100,10 +100,19 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
                 // ListGuard may have deleted an object since the store showed it.
                 return probe.observeKeys(prefix, kinds.keySet());
               })
-          .thenApply(
+          .thenCompose(
               observation ->
-                  kinds.entrySet().stream()
-                      .filter(kind -> observation.contains(kind.getKey()))
+                  Futures.filterAll(
+                      kinds.entrySet().stream()
+                          .filter(kind -> observation.contains(kind.getKey()))
+                          .toList(),
+                      kind ->
+                          observation.prefixes().contains(kind.getKey())
+                              ? probe.hasObject(kind.getKey())
+                              : completedFuture(true)))
+          .thenApply(
+              present ->
+                  present.stream()
                       .map(
                           kind ->
                               HiddenObject.newBuilder()

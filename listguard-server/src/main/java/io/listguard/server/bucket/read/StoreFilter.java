@@ -225,11 +225,6 @@ public final class StoreFilter {
     return findPage(prefix, LATEST_CUTOFF, (shown, visible) -> visible.size() < shown.size());
   }
 
-  /** Returns whether the store shows any object under {@code prefix}, hidden or not. */
-  public CompletableFuture<Boolean> hasObject(String prefix) {
-    return findPage(prefix, StoreRecords.NO_CUTOFF, (shown, visible) -> !shown.isEmpty());
-  }
-
   private CompletableFuture<Boolean> findPage(
       String prefix,
       long cutoffSecond,

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Checks many keys with few LIST requests, skipping the ranges between them. */
@@ -62,6 +63,22 @@ public record StoreProbe(
   /** The future completes on the scheduler. */
   public CompletableFuture<ListPage> listPage(ListRequest request) {
     return limiter.run(() -> store.listObjects(request)).thenApplyAsync(page -> page, scheduler);
+  }
+
+  /** SeaweedFS, and MinIO with versions, go on listing a common prefix that has no object. */
+  public CompletableFuture<Boolean> hasObject(String prefix) {
+    if (!isWithinKeyLimit(prefix)) {
+      return completedFuture(false);
+    }
+    var found = new AtomicBoolean();
+    return ListPages.visit(
+            this::listPage,
+            ListRequest.ofPrefix(prefix).withMaxKeys(1),
+            page -> {
+              found.set(!page.objects().isEmpty());
+              return completedFuture(!found.get());
+            })
+        .thenApply(unused -> found.get());
   }
 
   /** Visits every object under {@code prefix}, until {@code visitor} returns false. */

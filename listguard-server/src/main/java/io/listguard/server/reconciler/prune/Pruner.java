@@ -198,7 +198,7 @@ public record Pruner(
                 StoreRecords.NO_CUTOFF,
                 object -> !tombstone.hides(object) && KeySightings.isPath(object.key()))
             : completedFuture(false))
-        .thenCompose(visible -> visible ? completedFuture(false) : filter.hasObject(prefix))
+        .thenCompose(visible -> visible ? completedFuture(false) : probe.hasObject(prefix))
         .thenApply(hidden -> hidden ? Optional.of(prefix) : Optional.empty());
   }
 

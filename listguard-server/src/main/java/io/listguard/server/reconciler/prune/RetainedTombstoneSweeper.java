@@ -72,9 +72,9 @@ public record RetainedTombstoneSweeper(
         .thenCompose(unused -> changes.commit());
   }
 
-  /** SeaweedFS, and MinIO with versions, go on listing a common prefix that has no object. */
+  /** A common prefix that is listed without an object would reappear as an empty directory. */
   private CompletableFuture<Boolean> isPrefixNeeded(String prefix) {
-    return filter
+    return probe
         .hasObject(prefix)
         .thenCompose(
             occupied ->

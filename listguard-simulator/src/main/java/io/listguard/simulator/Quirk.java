@@ -1,0 +1,15 @@
+package io.listguard.simulator;
+
+/** A deviation from S3 that was observed on a real store (docs/stores.md). */
+public enum Quirk {
+  /** Versioned MinIO, SeaweedFS: a common prefix stays listed after its last object is deleted. */
+  EMPTY_PREFIXES,
+  /** MinIO: the prefix of a listing of uploads matches only a whole key. */
+  EXACT_UPLOAD_PREFIX,
+  /** Swift, SeaweedFS: a multipart ETag never matches as the condition on a copy's source. */
+  MULTIPART_ETAG_MISMATCH,
+  /** Ceph 16: the conditions on a copy's source are ignored. */
+  IGNORED_COPY_CONDITIONS,
+  /** SeaweedFS: a backslash in a key becomes a slash. */
+  BACKSLASH_AS_SLASH
+}
