@@ -12,7 +12,6 @@ import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.s3.CredentialsProviders;
 import io.listguard.objectstore.s3.S3Config;
-import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.EventLoops;
@@ -185,7 +184,7 @@ public final class ClientBuilder {
     Map<String, String> environment = Map.copyOf(variables);
     return new StoreConnection(
         () -> shared != null ? shared : openStore(environment, provider),
-        /* owned= */ shared == null,
+        shared == null ? SharedStores::releaseStore : unused -> {},
         clientScheduler,
         storeTimeout);
   }
@@ -193,8 +192,7 @@ public final class ClientBuilder {
   private static ObjectStore openStore(
       Map<String, String> environment, @Nullable Supplier<StoreCredentials> provider) {
     try {
-      S3Config config = S3Config.fromEnvironment(environment);
-      return provider == null ? new S3ObjectStore(config) : new S3ObjectStore(config, provider);
+      return SharedStores.acquireStore(S3Config.fromEnvironment(environment), provider);
     } catch (IllegalArgumentException e) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT, "The client has no store: " + e.getMessage());

@@ -6,22 +6,27 @@ import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's store, with retries. It is opened on first use, which metadata calls never make. */
 final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
   private final Supplier<ObjectStore> factory;
-  private final boolean owned;
+  private final Consumer<ObjectStore> releaser;
   private final Scheduler scheduler;
   private final Duration timeout;
   private @Nullable ObjectStore store;
+  private @Nullable ObjectStore acquired;
   private boolean closed;
 
   StoreConnection(
-      Supplier<ObjectStore> factory, boolean owned, Scheduler scheduler, Duration timeout) {
+      Supplier<ObjectStore> factory,
+      Consumer<ObjectStore> releaser,
+      Scheduler scheduler,
+      Duration timeout) {
     this.factory = factory;
-    this.owned = owned;
+    this.releaser = releaser;
     this.scheduler = scheduler;
     this.timeout = timeout;
   }
@@ -36,7 +41,8 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
       throw new RequestException(ErrorCode.UNAVAILABLE, "The client is closed");
     }
     if (store == null) {
-      store = new RetryingObjectStore(factory.get(), scheduler, timeout);
+      acquired = factory.get();
+      store = new RetryingObjectStore(acquired, scheduler, timeout);
     }
     return store;
   }
@@ -46,10 +52,11 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
     ObjectStore opened;
     synchronized (this) {
       closed = true;
-      opened = store;
+      opened = acquired;
+      acquired = null;
     }
-    if (owned && opened != null) {
-      opened.close();
+    if (opened != null) {
+      releaser.accept(opened);
     }
   }
 }
