@@ -45,6 +45,8 @@ Both should shorten a call without saving CPU time, which a busy machine cannot 
 | `parallel-statuses.patch` | `listStatus` decodes the blocks of 16,384 or more entries on the common pool. |
 | `pipelined-glob.patch` | `globStatus` keeps 128 to 256 reads in flight, instead of waiting for each group of 64. |
 
+Both patches are now in the product, and entry 236 has their figures.
+
 ## Open
 
 The `glob`, `mix` and `writers` phases have no result at full size. So the causes of the slow listings beside 6,000 writers are still unknown.

@@ -15,3 +15,8 @@ A node's answer is only a hint, and each waiter then makes its own lookup. A sha
 
 A round lasts 5 s and starts with a lookup on each node. That one mechanism covers direct writes, restarted nodes and lost messages. 2,000 different paths on three nodes
 therefore cost 1,200 lookups a second, and one path at most 2.
+
+## Measurement
+
+One run of `RUNS=wait benchmarks/hadoop-client` on 32 vCPUs, with 2,000 clients and 21 commits. The last waiter returned a median of 57 ms after the commit's start,
+and 215 ms on the new cluster's first commit. The index took 0.54 cores with the waiters and 0.68 just after them, so their cost is below the noise.

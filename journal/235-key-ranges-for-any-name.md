@@ -22,3 +22,6 @@ Dates are the worst case found: most guesses, such as the months 20 to 99, are e
 
 **Not built.** Bisecting the key space needs no alphabet, but each empty range then returns a full page of repeated keys. Sharing a store read between different
 queries lost for the reasons in entry 064. A delete in a merged directory still makes its own LIST and HEAD.
+
+**Measured.** One run on 32 vCPUs, beside another cluster and with the gateway's prefetch: Base64 names took 1.1 s against the store's 2.3 s, and Spark's 2.1 s against 4.2 s.
+The second store figure is inflated, because 100 pages need about 2.3 s.
