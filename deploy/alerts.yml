@@ -1,4 +1,4 @@
-# Prometheus rules for index nodes scraped as the job "listguard". docs/operations.md says what to do.
+# Prometheus rules for index nodes scraped as the job "listguard". docs/operating/operations.md says what to do.
 groups:
   - name: listguard
     rules:

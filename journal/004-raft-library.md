@@ -16,4 +16,4 @@ MicroRaft was only read: it needs our own log store, transport and codec.
 **Wrong guess.** Throughput was expected to decide. With batching both are fast enough, so the stale read decided.
 
 **Decision.** SOFAJRaft, behind our own interface. Both libraries lost committed writes when a voter returned with an old disk, so
-ListGuard needs its own restart rule (docs/replication.md).
+ListGuard needs its own restart rule (docs/internals/replication.md).

@@ -1,7 +1,7 @@
 # The restart rule
 
 **Problem.** SOFAJRaft lets a replica with an empty or old disk vote, which loses committed writes (004-raft-library.md).
-docs/replication.md states the rule that prevents it. Building it changed the starting design in four ways. The first three come
+docs/internals/replication.md states the rule that prevents it. Building it changed the starting design in four ways. The first three come
 from reasoning about interleavings, and no test reproduces the first two.
 
 1. **Ask every other member.** The design asked three of the other four in a group of five. The unasked one can be a paused

@@ -20,7 +20,7 @@
   destination turns it into the opposite move. A move counts as finished only after an entry has been committed under the target
   configuration, so no later leader acts on the earlier plan.
 - A new replica is an empty disk, so the restart rule would make it wait for the dead node that it replaces. The rule skips a node
-  that an operator has removed, that is being replaced and that is unreachable. docs/replication.md lists the fault that this leaves.
+  that an operator has removed, that is being replaced and that is unreachable. docs/internals/replication.md lists the fault that this leaves.
 - SOFAJRaft 1.4.1 can miss that a new member of an idle group has caught up, so the leader appends empty entries during a move.
 
 **Result.** ReplicationIT adds and removes nodes under write load, kills the coordinator and a destination during moves, and loses

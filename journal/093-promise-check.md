@@ -1,6 +1,6 @@
 # The promise check on five and nine nodes
 
-The promises of the README and docs/guarantees.md were compared with what `verify faults` records. All runs were on 8 shared cores,
+The promises of the README and docs/using/guarantees.md were compared with what `verify faults` records. All runs were on 8 shared cores,
 at load averages of 20 to 175. All but the first used only the first-tier JIT.
 
 ## Gaps in the fault run

@@ -1,6 +1,6 @@
 # The promise check of large batches, windows and empty parents
 
-The commits after 590f4b7 were compared with G1 to G8 and docs/gateway.md. All runs were on 8 shared cores, at load averages of up to 44.
+The commits after 590f4b7 were compared with G1 to G8 and docs/using/gateway.md. All runs were on 8 shared cores, at load averages of up to 44.
 
 | change | promises at risk | checked by | result |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # The promise check of shared reservations and renamed merged directories
 
 The commits from c1e6a90 to 68ce7d5 were reviewed and run. All runs were on 8 cores, at load averages of up to 43, and at 68ce7d5 unless stated.
-No guarantee was violated. One statement in docs/architecture.md was wrong.
+No guarantee was violated. One statement in docs/internals/architecture.md was wrong.
 
 | promise | checked by |
 | --- | --- |

@@ -10,7 +10,7 @@ outage of a few minutes would stop all listings. We kept the listings, until [en
 
 **A staging key committed twice at its own path.** Keeping the ownership row until the lease ends is not enough. After a split, or
 a rename and re-creation of the parent, the path is in another partition. Recording each key in its lease makes every create a
-two-partition write. No client of ours does this, so docs/security.md states the limit.
+two-partition write. No client of ours does this, so docs/operating/security.md states the limit.
 
 **`node confirm-disk` after a power loss.** A restarted node serves nothing until it has read the revocations, which needs the quorum
 that this command restores. With one node gone and two restarted, the command could never succeed. Skipping the check would let a revoked

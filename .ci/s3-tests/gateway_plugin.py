@@ -13,7 +13,7 @@ SELECTED_NAMES = re.compile(
     r"test_(bucket_list|basic_key_count|object_|multi_object|(get|put|put_current|delete|copy)_object"
     r"|ranged_|atomic_|100_continue|(abort_|list_|non_)?multipart_|upload_part_copy)"
 )
-# The gateway refuses these features as a whole (docs/gateway.md).
+# The gateway refuses these features as a whole (docs/using/gateway.md).
 EXCLUDED_NAMES = re.compile(r"acl|version|object_lock|sse_c|policy|tenant|aws2|diff_bucket")
 
 

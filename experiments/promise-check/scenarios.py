@@ -264,7 +264,7 @@ def identical_rewrite_of_own_file_then_rename(tree):
     tree.rename_path("t/f", "t/g")
     time.sleep(IDLE_SECONDS)
     tree.check_equal("bucket", {"t/g": "same"}, tree.list_contents(tree.cluster.store))
-    # The gateway shows the earlier attributes, as docs/guarantees.md says.
+    # The gateway shows the earlier attributes, as docs/using/guarantees.md says.
     tree.check_equal("t/g in the store", (b"same", ATTRIBUTES), tree.cluster.store.read_object(tree.root + "t/g"))
     tree.delete_file("t/g")
     tree.check_idle_and_imported({})

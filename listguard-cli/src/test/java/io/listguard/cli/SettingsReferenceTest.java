@@ -17,9 +17,9 @@ class SettingsReferenceTest {
 
   @Test
   void matchesTheDeclarations() {
-    assertThat(Path.of("../docs/settings.md"))
+    assertThat(Path.of("../docs/operating/settings.md"))
         .content(UTF_8)
-        .as("run: bin/listguard settings > docs/settings.md")
+        .as("run: bin/listguard settings > docs/operating/settings.md")
         .isEqualTo(SettingsCommand.formatReference());
   }
 }

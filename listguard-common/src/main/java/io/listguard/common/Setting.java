@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The declaration of one key of a {@code .properties} file. Each component keeps its declarations
- * in a list, which validates files and generates docs/settings.md.
+ * in a list, which validates files and generates docs/operating/settings.md.
  *
  * @param defaultText the default as it would be written in a file, or null if the key is required
  */

@@ -30,7 +30,7 @@ public final class CommitterDefaults {
       LOG.warn(
           "{} is being committed file by file, which is slow and not atomic. For Spark SQL, set"
               + " spark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol."
-              + " ListGuard's docs/spark.md lists the jobs that use the stock committer.",
+              + " ListGuard's docs/using/spark.md lists the jobs that use the stock committer.",
           destination);
     }
   }

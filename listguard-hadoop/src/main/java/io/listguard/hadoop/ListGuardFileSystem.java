@@ -40,7 +40,9 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.Progressable;
 import org.jspecify.annotations.Nullable;
 
-/** The file system of {@code listguard://BUCKET/} URIs. docs/hadoop.md compares it with HDFS. */
+/**
+ * The file system of {@code listguard://BUCKET/} URIs. docs/using/hadoop.md compares it with HDFS.
+ */
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize() before any other method.
 public class ListGuardFileSystem extends FileSystem {
   public static final String SCHEME = "listguard";

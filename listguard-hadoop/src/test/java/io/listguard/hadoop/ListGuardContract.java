@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.contract.AbstractFSContract;
 import org.apache.hadoop.fs.contract.ContractOptions;
 
-/** What ListGuard declares to Hadoop's contract tests. docs/hadoop.md gives the reasons. */
+/** What ListGuard declares to Hadoop's contract tests. docs/using/hadoop.md gives the reasons. */
 class ListGuardContract extends AbstractFSContract {
   ListGuardContract(Configuration configuration) {
     super(configuration);

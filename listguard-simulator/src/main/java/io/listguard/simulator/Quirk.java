@@ -1,6 +1,6 @@
 package io.listguard.simulator;
 
-/** A deviation from S3 that was observed on a real store (docs/stores.md). */
+/** A deviation from S3 that was observed on a real store (docs/operating/stores.md). */
 public enum Quirk {
   /** Versioned MinIO, SeaweedFS: a common prefix stays listed after its last object is deleted. */
   EMPTY_PREFIXES,

@@ -11,7 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive entries of a listing, immutable and stored by column. docs/listing.md has the format.
+ * Consecutive entries of a listing, immutable and stored by column. docs/internals/listing.md has
+ * the format.
  *
  * <p>Invariant: {@link #parse} checks every offset, so reading a parsed block cannot fail.
  */

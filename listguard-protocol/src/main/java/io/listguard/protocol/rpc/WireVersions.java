@@ -6,8 +6,8 @@ import io.listguard.protocol.wire.Handshake;
 
 /**
  * The inclusive range of wire versions that one end of a connection supports. A version covers the
- * meaning of messages and of replicated rows, not only their encoding. docs/upgrading.md lists
- * them.
+ * meaning of messages and of replicated rows, not only their encoding. docs/operating/upgrading.md
+ * lists them.
  */
 public record WireVersions(int min, int max) {
   /** What this build offers as a caller, and accepts from other index nodes. */

@@ -59,7 +59,9 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs this node's replicas of all groups. docs/replication.md describes the protocol. */
+/**
+ * Runs this node's replicas of all groups. docs/internals/replication.md describes the protocol.
+ */
 public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);

@@ -31,7 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks a restore against a model. docs/backup.md has the command for a range of seeds. */
+/**
+ * Checks a restore against a model. docs/operating/backup.md has the command for a range of seeds.
+ */
 class RestoreModelTest {
   private static final String LOST_AND_FOUND = "lost+found-2/";
 

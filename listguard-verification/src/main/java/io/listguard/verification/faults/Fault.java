@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.Immutable;
 import io.listguard.common.ValueType;
 import java.io.IOException;
 
-/** The faults of a run. docs/guarantees.md describes them. */
+/** The faults of a run. docs/using/guarantees.md describes them. */
 enum Fault {
   KILL(Layer.INDEX, ProcessFaults::killNode),
   KILL_AFTER_RENAME(Layer.INDEX, ProcessFaults::killAfterRename),

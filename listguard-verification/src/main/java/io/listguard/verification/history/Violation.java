@@ -1,6 +1,6 @@
 package io.listguard.verification.history;
 
-/** A failed check. docs/guarantees.md maps each kind to its guarantees. */
+/** A failed check. docs/using/guarantees.md maps each kind to its guarantees. */
 public record Violation(Kind kind, String message) {
   public enum Kind {
     NOT_LINEARIZABLE,

@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code listguard bench large-directory}. docs/benchmarks.md defines the workloads. */
+/** {@code listguard bench large-directory}. docs/internals/benchmarks.md defines the workloads. */
 @Command(name = "large-directory", description = "List, commit and fill large directories.")
 public final class LargeDirectoryCommand extends ScenarioCommand {
   /** In the order in which they run. The last two leave work for the reconciler. */

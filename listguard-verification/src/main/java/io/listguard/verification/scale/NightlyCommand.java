@@ -23,7 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code listguard bench nightly}. docs/benchmarks.md defines the workload. */
+/** {@code listguard bench nightly}. docs/internals/benchmarks.md defines the workload. */
 @Command(name = "nightly", description = "Run the commit-and-list cycle, and check every answer.")
 public class NightlyCommand extends ScenarioCommand {
   private static final Duration FAULT_DELAY = Duration.ofSeconds(5);

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Judges the figures of one measurement. docs/benchmarks.md lists the conditions. */
+/** Judges the figures of one measurement. docs/internals/benchmarks.md lists the conditions. */
 final class NightlyConditions {
   private static final Pattern LISTING_P99 =
       Pattern.compile("(first|repeated|cold)_listing_(\\d+)_p99_ms");

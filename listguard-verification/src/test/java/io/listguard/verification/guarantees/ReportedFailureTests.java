@@ -25,8 +25,8 @@ import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
 
 /**
- * Failures of S3Guard and similar layers, numbered as in docs/reported-failures.md. Those that need
- * a fault are in {@link FaultTests}.
+ * Failures of S3Guard and similar layers, numbered as in docs/internals/reported-failures.md. Those
+ * that need a fault are in {@link FaultTests}.
  */
 abstract class ReportedFailureTests extends ClusterTestBase {
   @Test

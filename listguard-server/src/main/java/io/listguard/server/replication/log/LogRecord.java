@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** One record of the shared log. docs/replication.md has the layout. */
+/** One record of the shared log. docs/internals/replication.md has the layout. */
 public record LogRecord(Type type, int groupId, long index, long term, ByteBuffer payload) {
   static final int HEADER_BYTES = 31;
   private static final int SIZE_OFFSET = 4;
