@@ -21,8 +21,10 @@ import io.listguard.s3api.S3Exception;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A multipart upload is the store's own upload to a staging key, which the upload id names, so any
@@ -31,13 +33,34 @@ import java.util.concurrent.CompletableFuture;
  * <p>Invariant: an upload is committed at most once, because the index refuses a second commit of
  * its staging key. A repeated completion succeeds only if the file has this completion's token.
  */
-record StagedUploads(ListGuardClient client, ObjectStore store, Scheduler scheduler) {
+final class StagedUploads {
   private static final Duration MAX_UPLOAD_TIME = Duration.ofHours(24);
 
+  private final ListGuardClient client;
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+
+  /**
+   * The uploads that began here, by staging key. Each lease is renewed until its future is done.
+   */
+  private final Map<String, CompletableFuture<Void>> uploadEnds = new ConcurrentHashMap<>();
+
+  StagedUploads(ListGuardClient client, ObjectStore store, Scheduler scheduler) {
+    this.client = client;
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
   CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
+    CompletableFuture<Void> end = scheduler.sleep(MAX_UPLOAD_TIME);
     return client
-        .allocateStagingKeyAsync(scheduler.sleep(MAX_UPLOAD_TIME))
-        .thenCompose(stagingKey -> store.createUpload(stagingKey, metadata, null))
+        .allocateStagingKeyAsync(end)
+        .thenCompose(
+            stagingKey -> {
+              uploadEnds.put(stagingKey, end);
+              Futures.addCallback(end, unused -> stopRenewal(stagingKey), failure -> {});
+              return store.createUpload(stagingKey, metadata, null);
+            })
         .thenApply(staged -> UploadId.of(staged, metadata).format(key));
   }
 
@@ -48,7 +71,15 @@ record StagedUploads(ListGuardClient client, ObjectStore store, Scheduler schedu
   }
 
   CompletableFuture<Void> abortUpload(MultipartUpload upload) {
-    return store.abortUpload(UploadId.parse(upload).staged(), null);
+    MultipartUpload staged = UploadId.parse(upload).staged();
+    return store.abortUpload(staged, null).thenRun(() -> stopRenewal(staged.key()));
+  }
+
+  private void stopRenewal(String stagingKey) {
+    CompletableFuture<Void> end = uploadEnds.remove(stagingKey);
+    if (end != null) {
+      end.complete(null);
+    }
   }
 
   CompletableFuture<String> completeUpload(
@@ -89,7 +120,11 @@ record StagedUploads(ListGuardClient client, ObjectStore store, Scheduler schedu
                         file ->
                             file.map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> translateSecondCommit(committed))))
-        .thenApply(FileInfo::etag);
+        .thenApply(
+            file -> {
+              stopRenewal(id.staged().key());
+              return file.etag();
+            });
   }
 
   /** Nothing else writes the staging key, so an object there is that of an earlier completion. */
