@@ -98,7 +98,7 @@ final class GatewayBucket implements S3Backend {
   GatewayBucket(GatewayBucket origin, UserAccess access) {
     this.access = access;
     client = origin.client.createViewFor(access.user());
-    uploads = new StagedUploads(client, origin.uploads.store(), origin.scheduler);
+    uploads = origin.uploads.withClient(client);
     properties = origin.properties;
     scheduler = origin.scheduler;
     budget = origin.budget;

@@ -43,12 +43,25 @@ final class StagedUploads {
   /**
    * The uploads that began here, by staging key. Each lease is renewed until its future is done.
    */
-  private final Map<String, CompletableFuture<Void>> uploadEnds = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> uploadEnds;
 
   StagedUploads(ListGuardClient client, ObjectStore store, Scheduler scheduler) {
+    this(client, store, scheduler, new ConcurrentHashMap<>());
+  }
+
+  private StagedUploads(
+      ListGuardClient client,
+      ObjectStore store,
+      Scheduler scheduler,
+      Map<String, CompletableFuture<Void>> uploadEnds) {
     this.client = client;
     this.store = store;
     this.scheduler = scheduler;
+    this.uploadEnds = uploadEnds;
+  }
+
+  StagedUploads withClient(ListGuardClient userClient) {
+    return new StagedUploads(userClient, store, scheduler, uploadEnds);
   }
 
   CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
