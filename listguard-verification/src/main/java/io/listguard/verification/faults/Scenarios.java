@@ -2,6 +2,7 @@ package io.listguard.verification.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.ImmutableSet;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.Content;
 import io.listguard.verification.history.RandomCalls;
@@ -85,7 +86,9 @@ final class Scenarios {
   /** The main job: write, commit by one rename or batch and delete, with readers on both names. */
   void runJob(Subtree subtree) {
     int fileCount = pickElement(JOB_FILE_COUNTS);
-    String temporary = subtree.path() + "/_temporary";
+    // The files of a subdirectory share one reconciler task per shard.
+    String temporary =
+        subtree.path() + (getRandom().nextBoolean() ? "/_temporary" : "/_temporary/0");
     String output = subtree.path() + "/output";
     CompletableFuture<Void> job =
         startThreads(1, () -> writeJob(subtree, temporary, output, fileCount));
@@ -194,7 +197,9 @@ final class Scenarios {
   }
 
   private void writeJob(Subtree subtree, String temporary, String output, int fileCount) {
-    subtree.executeUntilAnswered(new Call.CreateDirectory(temporary));
+    for (String path : ImmutableSet.of(subtree.path() + "/_temporary", temporary)) {
+      subtree.executeUntilAnswered(new Call.CreateDirectory(path));
+    }
     var nextFileIndex = new AtomicInteger();
     IntFunction<Call> createFile =
         unused -> {
