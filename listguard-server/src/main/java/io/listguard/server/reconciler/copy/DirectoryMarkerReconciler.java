@@ -290,9 +290,7 @@ public final class DirectoryMarkerReconciler {
                         .thenCompose(
                             existing -> {
                               if (existing.isPresent()) {
-                                // Another producer's marker serves as well.
-                                changes.deleteRow(task.row());
-                                return completedFuture(true);
+                                return acceptForeignMarker(key, task, changes);
                               }
                               ClaimAttempt attempt =
                                   sender.createWrite(
@@ -304,6 +302,23 @@ public final class DirectoryMarkerReconciler {
                                       view::requireUnmoved)
                                   .thenApply(started -> !started.isEmpty());
                             }));
+  }
+
+  /**
+   * Another producer's marker serves as well. But a listing that lags past the bound can show one
+   * that was deleted.
+   */
+  private CompletableFuture<Boolean> acceptForeignMarker(
+      String key, PendingSlot task, ChangeBatch changes) {
+    return probe
+        .findHead(key)
+        .thenApply(
+            head -> {
+              if (head.isPresent()) {
+                changes.deleteRow(task.row());
+              }
+              return head.isPresent();
+            });
   }
 
   private CompletableFuture<Boolean> isAvailable(String key) {
