@@ -154,6 +154,8 @@ class GatewayAttributesIT {
       assertThat(readAttributes(s3, "written/" + name)).as(name).isEqualTo(ALL);
       assertConvergedAttributes("written/" + name);
     }
+    // The root also waits for the lease of the multipart upload.
+    fixture.awaitConverged("/");
   }
 
   @Test
