@@ -41,8 +41,8 @@ It also explains why the cores barely rise from 5,000 to 15,000 listings/s: more
 | delete of the object, and prune | 87 | 4.1 | 3.1 | 1 |
 | total | 415 | 17.8 | 18.0 | 3 |
 
-At 5,000 files a second that logic is 2.1 cores. With the fixes of 155 to 192, RocksDB takes about 3.4 more: compaction 1.4, point reads 1.2 and applying 0.9.
-So the present rows and logic alone exceed the target of 5 cores, before any message is sent. No change to threads or messages can reach it.
+We took that for 2.1 cores of logic at 5,000 files a second, but more than half of it is the harness (281). With the fixes of 155 to 192, RocksDB takes about 3.4 more: compaction 1.4, point reads 1.2 and applying 0.9.
+So those rows and that logic alone nearly reach the target of 5 cores, before any message is sent.
 
 ## What was tried
 
@@ -59,8 +59,29 @@ With TLS, a store that takes 20 ms and 5 ms between nodes, the product took 12.9
 
 **Wrong guess:** that reads were the larger half, because most requests are reads. Removing all of them saves 2.3 cores.
 
+## All samples, at 8ce2ca1
+
+A CPU profile with kernel stacks, of 20 s at 5,000 listings/s, attributes the rest. Cores are summed over three nodes.
+
+| threads | cores | of which RocksDB | sockets | waiting and waking |
+| --- | --- | --- | --- | --- |
+| client loops | 3.95 | 0.29 | 0.97 | 0.44 |
+| workers | 2.96 | 1.20 | | 0.26 |
+| peer loops | 1.90 | 0.43 | 0.43 | 0.33 |
+| applying entries | 1.22 | 0.97 | | 0.17 |
+| compaction and flushes | 1.19 | 1.19 | | |
+| the log, with 0.38 in writes and syncs, and SOFAJRaft's other queues | 1.12 | | | 0.48 |
+| the store client | 0.99 | | 0.25 | 0.10 |
+| timestamps, Raft sends, pings and large peer requests | 0.84 | | 0.19 | 0.33 |
+| the compiler and the collector | 0.59 | | | |
+| timers and the audit log | 0.24 | | | 0.14 |
+| all others | 0.84 | | | |
+| total | 15.84 | 4.42 | 1.85 | 2.34 |
+
+The named rows are 95% of the total. The nodes sent each other 19,700 shard reads, 6,500 writes, 4,900 row reads, 2,400 appends and 1,600 timestamp and term requests a second.
+
+**The profile is flat.** The three changes that followed (253, 254, 256) each removed a fifth to five sixths of one kind of message, and each gained 5% or less.
+
 ## What is not done
 
-- The threads above explain 77% of the CPU, not 90%. Opens, deletes and the reconciler were not switched off one by one.
-- Not built: reads behind a shared read index, clients that address a partition's leader, and reconciliation by directory range.
-  By these figures the last should come first, because it alone removes rows.
+Opens, deletes and the reconciler were not switched off one by one, and system calls were not counted.

@@ -16,4 +16,4 @@ Every read asks a partition's leader, although most reads are of committed outpu
 Reads of one node already share their messages to each peer, so removing some of them removes few wake-ups. The worse p99 was not explained.
 
 **Not measured:** peer messages per read, the cost to a writer, and separate machines, where a hop costs a round trip and the design should pay most.
-The patch has a property test, but has not had a long simulation or fault run. It stays out of the product until a run with delay between nodes shows a gain.
+The patch has a property test, but has not had a long simulation or fault run. The shared read index (253) removes the same messages without a cost to writers, and was chosen instead.

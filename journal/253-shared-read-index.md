@@ -41,4 +41,4 @@ It is kept for the messages, which are what limits separate machines (018). It h
 ## Tests
 
 `ReplicaReadPropertiesTest` compares each replica read with the leader's answer for the same timestamp, on replicas that lag and advance between two row reads.
-The simulation's nodes have such replicas too.
+The simulation's nodes have such replicas too. It passed 50,000 seeds, and noticed the removal of each of the three conditions, after 1, 1 and 127 seeds.
