@@ -1,4 +1,4 @@
-package io.listguard.server.transaction;
+package io.listguard.server.index.partition;
 
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
@@ -10,6 +10,8 @@ import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.index.sequencer.InvalidationLog;
+import io.listguard.server.index.format.DirectoryIds;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;

@@ -95,6 +95,7 @@ class GatewayAttributesIT {
     Map<String, String> headers = new HashMap<>();
     response.sdkHttpResponse().forEachHeader((name, values) -> headers.put(name, values.get(0)));
     headers.keySet().removeIf(name -> !ALL.containsKey(name) && !name.startsWith("x-amz-"));
+    headers.remove("x-amz-request-id");
     return headers;
   }
 
