@@ -82,6 +82,11 @@ The named rows are 95% of the total. The nodes sent each other 19,700 shard read
 
 **The profile is flat.** The three changes that followed (253, 254, 256) each removed a fifth to five sixths of one kind of message, and each gained 5% or less.
 
+## After those changes
+
+With 253, 254 and the reconciler's ranges (281), the whole profile took **13.3 cores at 5,000 listings/s, against 13.2 at c5a2355**, in one run each on different machines.
+So together they have at most paid for the fixes of 155 to 192. At 15,000/s it took 14.4. The store's share grows during a run, from 3.4 to 4.7 cores, and at 20,000/s its reads had a p99 of 620 ms.
+
 ## What is not done
 
 Opens, deletes and the reconciler were not switched off one by one, and system calls were not counted.
