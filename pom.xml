@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>listguard-testing</module>
     <module>listguard-common</module>
     <module>listguard-protocol</module>
     <module>listguard-objectstore</module>
@@ -48,6 +49,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>io.listguard</groupId>
+        <artifactId>listguard-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>io.listguard</groupId>
         <artifactId>listguard-common</artifactId>

@@ -49,6 +49,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

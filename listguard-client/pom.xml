@@ -25,5 +25,9 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

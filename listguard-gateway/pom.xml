@@ -21,5 +21,9 @@
       <groupId>io.listguard</groupId>
       <artifactId>listguard-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -160,6 +160,10 @@
       <version>3.12.2</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -34,6 +34,10 @@
       <artifactId>javassist</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>
