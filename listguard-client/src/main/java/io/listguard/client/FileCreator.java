@@ -51,7 +51,8 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
     FileEntry file =
         FileEntry.newBuilder()
             .setLength(object.length())
-            .setEtag(object.etag())
+            .setEtag(object.publicEtag())
+            .setObjectEtag(object.etag().equals(object.publicEtag()) ? "" : object.etag())
             .setObjectKey(object.key())
             .setContentType(options.metadata().contentType())
             .putAllUserMetadata(options.metadata().userMetadata())

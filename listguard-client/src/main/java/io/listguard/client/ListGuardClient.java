@@ -16,6 +16,7 @@ import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Principal;
@@ -27,7 +28,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A thread-safe client of one ListGuard cluster. Paths are absolute, such as {@code /a/b}.
@@ -58,8 +61,8 @@ public final class ListGuardClient implements AutoCloseable {
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
   }
 
-  private ListGuardClient(ListGuardClient origin, Principal s3Client) {
-    sender = new RequestSender(origin.sender, s3Client);
+  private ListGuardClient(ListGuardClient origin, Consumer<Request.Builder> decorator) {
+    sender = new RequestSender(origin.sender, decorator);
     store = origin.store;
     partSize = origin.partSize;
     namespace = new NamespaceClient(sender, origin.namespace);
@@ -73,7 +76,19 @@ public final class ListGuardClient implements AutoCloseable {
    * rights too. It shares this client's connections, caches and leases, so closing one closes both.
    */
   public ListGuardClient createViewFor(Principal s3Client) {
-    return new ListGuardClient(this, s3Client);
+    return new ListGuardClient(this, request -> request.setS3Client(s3Client));
+  }
+
+  /**
+   * Returns a view for a gateway, whose mutations carry the guard that {@code guards} returns just
+   * before each is sent. It may throw a {@link RequestException} instead.
+   */
+  public ListGuardClient createGuardedView(Supplier<MutationGuard> guards) {
+    return new ListGuardClient(this, request -> GatewayClient.addGuard(request, guards));
+  }
+
+  public GatewayClient getGatewayClient() {
+    return new GatewayClient(sender);
   }
 
   public static ClientBuilder builder() {
@@ -234,6 +249,15 @@ public final class ListGuardClient implements AutoCloseable {
             namespace
                 .resolveDirectory(parsed.getParent(), options.createParents())
                 .thenApply(parent -> new Upload(creator, parsed, parent, options, partSize)));
+  }
+
+  /**
+   * Starts a file that is bound to no parent, and creates none. It ends with {@link
+   * Upload#stageAsync} and {@link #commitStagedAsync}.
+   */
+  public CompletableFuture<Upload> createUnboundAsync(String path, CreateOptions options) {
+    return callWithNewPath(
+        path, parsed -> completedFuture(new Upload(creator, parsed, null, options, partSize)));
   }
 
   /**

@@ -23,7 +23,7 @@ public final class Upload {
 
   private final FileCreator creator;
   private final NamespacePath path;
-  private final ResolvedDirectory parent;
+  private final @Nullable ResolvedDirectory parent;
   private final CreateOptions options;
   private final int partSize;
   private ByteBuffer buffer = NO_BYTES;
@@ -33,7 +33,7 @@ public final class Upload {
   Upload(
       FileCreator creator,
       NamespacePath path,
-      ResolvedDirectory parent,
+      @Nullable ResolvedDirectory parent,
       CreateOptions options,
       int partSize) {
     options.checkMetadata();
@@ -63,6 +63,13 @@ public final class Upload {
    */
   public CompletableFuture<FileInfo> commitAtPath() {
     return commitIn(null);
+  }
+
+  /**
+   * Ends the upload without publishing it, which {@link ListGuardClient#commitStagedAsync} does.
+   */
+  public CompletableFuture<StagedObject> stageAsync() {
+    return Calls.start(this::stage);
   }
 
   private CompletableFuture<FileInfo> commitIn(@Nullable ResolvedDirectory directory) {

@@ -4,6 +4,7 @@ import io.listguard.client.transport.RequestSender;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -62,7 +63,7 @@ final class UploadLeases {
       CompletableFuture<?> upload) {
     return grantedLease.thenApply(
         lease -> {
-          scheduleRenewal(lease, upload);
+          scheduleRenewal(lease, upload.copy());
           return lease.getKeyPrefix() + StagingKeySuffix.createSuffix(scheduler.getRandom(), path);
         });
   }
@@ -86,6 +87,7 @@ final class UploadLeases {
     return lease;
   }
 
+  /** Renews until {@code upload} is done, and cancels that future if the lease was revoked. */
   private void scheduleRenewal(UploadLease lease, CompletableFuture<?> upload) {
     Scheduler.Timer timer =
         scheduler.scheduleTimeout(
@@ -96,7 +98,14 @@ final class UploadLeases {
                 Futures.addCallback(
                     requestLease(lease.getLeaseId()),
                     unused -> {},
-                    failure -> LOG.warn("Cannot renew lease {}", lease.getLeaseId(), failure));
+                    failure -> {
+                      if (failure instanceof RequestException e
+                          && e.getCode() == ErrorCode.LEASE_EXPIRED) {
+                        upload.cancel(false);
+                      } else {
+                        LOG.warn("Cannot renew lease {}", lease.getLeaseId(), failure);
+                      }
+                    });
               }
             });
     Futures.addCallback(upload, unused -> timer.cancel(), unused -> timer.cancel());

@@ -24,7 +24,9 @@ import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.EnvelopeHandler;
+import io.listguard.server.rpc.GatewayService;
 import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
@@ -46,6 +48,7 @@ public final class IndexServices implements AutoCloseable {
   private final NamespaceService namespace;
   private final ListingService listings;
   private final Reconciler reconciler;
+  private final GatewayService gateways;
 
   /**
    * Creates the services.
@@ -78,6 +81,10 @@ public final class IndexServices implements AutoCloseable {
             scheduler, transactions.getIndex(), retryingStore, reconcilerConfig, metrics);
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
     reconciler = new Reconciler(listener, namespace, transactions::isLeader);
+    gateways =
+        new GatewayService(
+            transactions.getIndex(),
+            new LeaseService(scheduler, transactions.getIndex(), reconcilerConfig));
     listings =
         new ListingService(scheduler, namespace, ListingConfig.from(settings, transactionConfig));
   }
@@ -183,6 +190,10 @@ public final class IndexServices implements AutoCloseable {
           toReply(
               reconciler.handleRequest(request.getOverlay(), principal.getTokenId()),
               Response.Builder::setOverlay);
+      case GATEWAY ->
+          toReply(
+              gateways.handleRequest(request.getGateway(), principal.getTokenId()),
+              Response.Builder::setGateway);
       default ->
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());

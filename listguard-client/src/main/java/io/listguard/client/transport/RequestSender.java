@@ -5,7 +5,6 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
-import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ public final class RequestSender implements AutoCloseable {
   private final NodeChannels nodes;
   private final boolean discoversNodes;
   private final AtomicReference<ClusterTime> clusterTime;
-  private final @Nullable Principal s3Client;
+  private final Consumer<Request.Builder> decorator;
 
   /** Has the failover and latency state. It is this sender, unless this is a view of it. */
   private final RequestSender origin;
@@ -59,14 +59,17 @@ public final class RequestSender implements AutoCloseable {
     this.discoversNodes = discoversNodes;
     nodes = new NodeChannels(scheduler, transport, endpoints, timeout);
     clusterTime = new AtomicReference<>(new ClusterTime(0, 0, 0));
-    s3Client = null;
+    decorator = request -> {};
     origin = this;
   }
 
-  /** Creates a view of {@code origin} that names {@code s3Client} in each request. */
-  public RequestSender(RequestSender origin, Principal s3Client) {
-    this.origin = origin;
-    this.s3Client = s3Client;
+  /**
+   * Creates a view of {@code origin} that also passes each request to {@code decorator}, which may
+   * change it, or refuse it by throwing.
+   */
+  public RequestSender(RequestSender origin, Consumer<Request.Builder> decorator) {
+    this.origin = origin.origin;
+    this.decorator = origin.decorator.andThen(decorator);
     scheduler = origin.scheduler;
     timeout = origin.timeout;
     discoversNodes = origin.discoversNodes;
@@ -86,9 +89,7 @@ public final class RequestSender implements AutoCloseable {
     if (discoversNodes) {
       request.setEndpointsVersion(nodes.getVersion());
     }
-    if (s3Client != null) {
-      request.setS3Client(s3Client);
-    }
+    decorator.accept(request);
     return new RetriedCall(origin, RpcMessage.of(request.build()), policy).start();
   }
 

@@ -6,6 +6,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.RequestId;
@@ -59,6 +60,7 @@ final class MutationCall {
   private final Index index;
   private final RequestId requestId;
   private final MutationPlanner.Caller caller;
+  private final @Nullable MutationGuard guard;
   private final List<MutationStep> steps;
   private final List<MutationInputs.Operand> operands = new ArrayList<>();
   private final SlotKey firstSlot;
@@ -86,6 +88,7 @@ final class MutationCall {
     this.index = namespace.getIndex();
     this.requestId = request.getRequestId();
     this.caller = caller;
+    this.guard = request.hasGuard() ? request.getGuard() : null;
     if (requestId.getTimestamp() <= 0) {
       throw new RequestException(ErrorCode.INVALID_ARGUMENT, "request_id has no timestamp");
     }
@@ -112,7 +115,7 @@ final class MutationCall {
     }
     CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
     CompletableFuture<Response> firstAttempt =
-        isLargeBatch || isUsuallyRefused()
+        isLargeBatch || isUsuallyRefused() || guard != null
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
@@ -237,7 +240,11 @@ final class MutationCall {
     Transaction transaction = index.beginTransaction();
     CompletableFuture<Plan> plan =
         new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp)
-            .plan(operands, caller, optimistic)
+            .plan(
+                operands,
+                caller,
+                guard == null ? null : new GuardChecker(namespace, guard, timestamp),
+                optimistic)
             .thenApply(
                 response ->
                     new Plan(transaction, Response.newBuilder().setMutation(response).build()));

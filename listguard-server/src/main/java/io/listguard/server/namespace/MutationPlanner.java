@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The rules of the namespace: turns the steps of a mutation into writes, or refuses them. */
 final class MutationPlanner {
@@ -74,7 +75,10 @@ final class MutationPlanner {
 
   /** Fills the transaction and returns the response that holds if it commits. */
   CompletableFuture<MutationResponse> plan(
-      List<MutationInputs.Operand> operands, Caller caller, boolean optimistic) {
+      List<MutationInputs.Operand> operands,
+      Caller caller,
+      @Nullable GuardChecker guard,
+      boolean optimistic) {
     CompletableFuture<Void> loaded = inputs.load(operands, optimistic);
     // A large batch must not be planned on the network thread that delivered its last read.
     return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
@@ -82,7 +86,9 @@ final class MutationPlanner {
             unused -> {
               CompletableFuture<MutationResponse> planned =
                   Futures.call(() -> planSteps(caller.principal()))
-                      .thenCompose(response -> checkProtection(caller, response));
+                      .thenCompose(response -> checkProtection(caller, response))
+                      .thenCompose(
+                          response -> checkGuard(guard, operands).thenApply(checked -> response));
               return Futures.recover(
                       planned,
                       RequestException.class,
@@ -90,6 +96,18 @@ final class MutationPlanner {
                   .thenCompose(
                       response -> inputs.adoptObservedFiles().thenApply(adopted -> response));
             });
+  }
+
+  private CompletableFuture<Void> checkGuard(
+      @Nullable GuardChecker guard, List<MutationInputs.Operand> operands) {
+    return guard == null
+        ? CompletableFuture.completedFuture(null)
+        : guard.checkMutation(
+            transaction,
+            operands.stream().map(operand -> inputs.getPosition(operand.path())).toList(),
+            steps.get(0) instanceof MutationStep.FileCreation step
+                ? step.request().getFile().getEtag()
+                : "");
   }
 
   /** Returns {@code response} unless the planned steps violate a protection. */
@@ -325,7 +343,10 @@ final class MutationPlanner {
           source.hasKey(entry.getFile().getObjectKey())
               ? 0
               : source.parent().getRenameSecond(entry);
-      renamed.getFileBuilder().setRenameEpochSecond(earlier == 0 ? second : earlier);
+      renamed
+          .getFileBuilder()
+          .setRenameEpochSecond(earlier == 0 ? second : earlier)
+          .clearArrivalTimestamp();
     }
     return renamed.build();
   }

@@ -5,6 +5,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
@@ -27,7 +28,7 @@ public final class Rights {
     Right required = getRequiredRight(request);
     for (Grant grant : principal.getGrantsList()) {
       if (Grants.includesRight(grant, required)
-          && (grant.getPath().equals("/") || request.getOverlay().hasUploadLease())) {
+          && (grant.getPath().equals("/") || hasNoPath(request))) {
         return;
       }
     }
@@ -36,6 +37,11 @@ public final class Rights {
     getPaths(request)
         .map(NamespacePath::parse)
         .forEach(path -> Grants.checkPath(principal, required, path, allowAncestors));
+  }
+
+  private static boolean hasNoPath(Request request) {
+    return request.getOverlay().hasUploadLease()
+        || (request.hasGateway() && !request.getGateway().hasRecordChange());
   }
 
   /**
@@ -63,7 +69,7 @@ public final class Rights {
   private static Right getRequiredRight(Request request) {
     return switch (request.getBodyCase()) {
       case LOOKUP, LIST, WATCH_PATH -> Right.RIGHT_READ;
-      case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
+      case RESOLVE, MUTATION, GATEWAY -> Right.RIGHT_WRITE;
       case ADMIN ->
           isStatusRequest(request) || request.getAdmin().hasListProtectedPath()
               ? Right.RIGHT_READ
@@ -89,7 +95,12 @@ public final class Rights {
       case RESOLVE -> Stream.of(getDeepestPath(request.getResolve()));
       case LIST -> Stream.of(request.getList().getPath());
       case WATCH_PATH -> Stream.of(request.getWatchPath());
-      case MUTATION -> getTargets(request.getMutation()).map(Target::getPath);
+      case MUTATION ->
+          Stream.concat(
+              getTargets(request.getMutation()).map(Target::getPath),
+              getPaths(request.getMutation().getGuard()));
+      case GATEWAY ->
+          Stream.of(hasNoPath(request) ? "/" : request.getGateway().getRecordChange().getPath());
       case OVERLAY ->
           Stream.of(
               switch (request.getOverlay().getBodyCase()) {
@@ -112,6 +123,11 @@ public final class Rights {
               });
       case BACKUP, BODY_NOT_SET -> Stream.of("/");
     };
+  }
+
+  private static Stream<String> getPaths(MutationGuard guard) {
+    return Stream.of(guard.getWrittenPath(), guard.getRemovedPath())
+        .filter(path -> !path.isEmpty());
   }
 
   private static String getDeepestPath(ResolveRequest request) {

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.StagingKeySuffix;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.server.bucket.ReconcilerConfig;
@@ -22,6 +23,7 @@ import io.listguard.server.namespace.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -136,6 +138,33 @@ public final class LeaseService {
             found ->
                 commits.recordCommit(
                     transaction, position.toSlotKey(), objectKey, found.row(), found.lease()));
+  }
+
+  /**
+   * Fails with {@code LEASE_EXPIRED} if the lease of a staging key for any path is revoked. With
+   * {@code revoke}, it then revokes that lease, which has no other key.
+   */
+  public CompletableFuture<Void> checkUnboundKey(
+      String objectKey, String principal, boolean revoke) {
+    OptionalLong leaseId = stagingKeys.parseLeaseId(objectKey);
+    if (leaseId.isEmpty() || !StagingKeySuffix.isForAnyPath(objectKey)) {
+      throw new RequestException(ErrorCode.LEASE_EXPIRED, "This cluster has no such upload");
+    }
+    Transaction transaction = index.beginTransaction();
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                requireLease(
+                    transaction, leaseId.getAsLong(), principal, timestamp, this::readLease))
+        .thenCompose(
+            found -> {
+              if (!revoke) {
+                return completedFuture(null);
+              }
+              revokeLease(transaction, found.row());
+              return transaction.commit().thenRun(() -> {});
+            });
   }
 
   private static RequestException createExpiryError(long leaseId) {

@@ -9,10 +9,12 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
+import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.proto.Slot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +126,37 @@ public final class DirectoryReader {
         timestamp,
         0,
         layout -> List.of(new ShardCall(layout.getPartition(name), query)));
+  }
+
+  /** Returns what a slot held at {@code since} and after each write up to {@code timestamp}. */
+  public CompletableFuture<List<Slot>> getSlotHistory(SlotKey slot, long since, long timestamp) {
+    var query = ShardQuery.newBuilder().setChangedSince(since).setReplacedSlots(true);
+    query.getGetBuilder().addNames(slot.name());
+    CompletableFuture<List<Slot>> history =
+        read(
+                slot.directoryId(),
+                timestamp,
+                0,
+                layout -> List.of(new ShardCall(layout.getPartition(slot.name()), query)))
+            .thenApply(
+                read ->
+                    Stream.concat(read.changes().stream(), read.slots().stream())
+                        .map(NamedSlot::getSlot)
+                        .toList());
+    return Futures.recover(
+        history,
+        RequestException.class,
+        failure -> {
+          long epoch = layouts.get(slot.directoryId()).rewindTo(timestamp).epoch();
+          if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED || epoch <= since) {
+            return history;
+          }
+          // The history from before a split stays in the first shard.
+          return getSlotHistory(slot, since, epoch - 1)
+              .thenCombine(
+                  getSlotHistory(slot, epoch, timestamp),
+                  (before, after) -> Stream.concat(before.stream(), after.stream()).toList());
+        });
   }
 
   /** Returns {@link DirectoryRead#merged}, without a read for a directory that never was. */

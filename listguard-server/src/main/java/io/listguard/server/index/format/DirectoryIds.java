@@ -16,6 +16,12 @@ public final class DirectoryIds {
   /** No directory has this id. A move of it announces a change of the protected paths. */
   public static final long PROTECTED_PATHS = 1;
 
+  /**
+   * No directory has an id from this one to {@link #MAX_PARTITION_COUNT}. The history of those ids
+   * holds the puts and deletes that may have changed no entry.
+   */
+  public static final int FIRST_KEY_CHANGE_LOG = MAX_PARTITION_COUNT - 64;
+
   private DirectoryIds() {}
 
   /**

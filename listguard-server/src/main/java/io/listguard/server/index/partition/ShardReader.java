@@ -46,6 +46,7 @@ final class ShardReader {
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Map<String, Slot> overwrittenFirstWrites = new LinkedHashMap<>();
   private final List<BlockEntry> packedFiles = new ArrayList<>();
+  private final List<NamedSlot> replacedSlots = new ArrayList<>();
   private String resumeAfter = "";
 
   private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
@@ -87,6 +88,7 @@ final class ShardReader {
         });
     changes.forEach(
         (name, slot) -> result.addChanges(NamedSlot.newBuilder().setName(name).setSlot(slot)));
+    result.addAllChanges(replacedSlots);
     return result.setFileBlock(encodePackedFiles()).setResumeAfter(resumeAfter).build();
   }
 
@@ -158,6 +160,13 @@ final class ShardReader {
         since,
         Math.min(timestamp, header.getLastChangeTimestamp()),
         (writeTimestamp, name, replacedSlot) -> {
+          if (query.getReplacedSlots()) {
+            if (slots.containsKey(name)) {
+              Slot slot = Rows.parse(Slot.parser(), replacedSlot);
+              replacedSlots.add(NamedSlot.newBuilder().setName(name).setSlot(slot).build());
+            }
+            return;
+          }
           if (query.getFirstWrites() && changes.containsKey(name)) {
             overwrittenFirstWrites.putIfAbsent(name, Rows.parse(Slot.parser(), replacedSlot));
           }

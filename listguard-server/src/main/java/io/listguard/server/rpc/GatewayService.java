@@ -1,0 +1,38 @@
+package io.listguard.server.rpc;
+
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.GatewayRequest;
+import io.listguard.protocol.wire.GatewayResponse;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.namespace.GuardChecker;
+import io.listguard.server.namespace.RetryTokens;
+import io.listguard.server.upload.LeaseService;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers a {@link GatewayRequest}. */
+public record GatewayService(Index index, LeaseService leases) {
+  public CompletableFuture<GatewayResponse> handleRequest(
+      GatewayRequest request, String principal) {
+    var response = GatewayResponse.newBuilder();
+    CompletableFuture<?> handled =
+        switch (request.getBodyCase()) {
+          case TAKE_TIMESTAMP -> index.takeTimestamp();
+          case FIND_RETRY_TOKEN ->
+              index
+                  .takeTimestamp()
+                  .thenCompose(
+                      timestamp ->
+                          new RetryTokens(index).findEtag(request.getFindRetryToken(), timestamp))
+                  .thenAccept(etag -> etag.ifPresent(response::setAppliedEtag));
+          case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());
+          case CHECK_STAGING_KEY ->
+              leases.checkUnboundKey(request.getCheckStagingKey(), principal, /* revoke= */ false);
+          case REVOKE_STAGING_KEY ->
+              leases.checkUnboundKey(request.getRevokeStagingKey(), principal, /* revoke= */ true);
+          case BODY_NOT_SET ->
+              throw new RequestException(ErrorCode.INVALID_ARGUMENT, "GatewayRequest has no body");
+        };
+    return handled.thenApply(unused -> response.build());
+  }
+}

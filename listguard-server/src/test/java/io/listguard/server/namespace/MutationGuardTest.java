@@ -1,0 +1,184 @@
+package io.listguard.server.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.CreateDirectory;
+import io.listguard.protocol.wire.CreateFile;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.KeyChange;
+import io.listguard.protocol.wire.MutationGuard;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.namespace.LargeBatchTest.Services;
+import io.listguard.server.testing.NamespaceFixture;
+import io.listguard.server.testing.SimulatedCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mutations with a guard whose timestamp was taken when /a/b was an empty directory. */
+class MutationGuardTest extends NamespaceFixture<Services> {
+  private static final String FILE = "/a/b/file";
+
+  private final SimulatedCluster<Services> cluster = LargeBatchTest.createPassiveCluster(world);
+  private final Index index = cluster.getNode(0).services().namespace().getIndex();
+  private final MutationGuard.Builder guard = MutationGuard.newBuilder().setWrittenPath(FILE);
+
+  MutationGuardTest() {
+    super(1);
+  }
+
+  @Override
+  protected SimulatedCluster<Services> getCluster() {
+    return cluster;
+  }
+
+  @BeforeEach
+  void createDirectories() {
+    createDirectory("/a");
+    createDirectory("/a/b");
+    renewGuard();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteCountsAfterItsPrune(boolean split) {
+    commitFile(FILE, FileEntry.newBuilder());
+    deletePath(FILE);
+    pruneTombstone();
+    if (split) {
+      splitParent();
+    }
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+  }
+
+  @Test
+  void pruneSplitAndSiblingsAreNoChanges() {
+    commitFile(FILE, FileEntry.newBuilder());
+    deletePath(FILE);
+    renewGuard();
+    pruneTombstone();
+    commitFile("/a/b/sibling", FileEntry.newBuilder());
+    splitParent();
+    putGuarded();
+  }
+
+  @Test
+  void renamedAncestorIsNotCreatedAgain() {
+    renamePath("/a", "/output");
+    var create = CreateDirectory.newBuilder().setTarget(resolveTarget("/a"));
+    assertRefused(
+        ErrorCode.CONCURRENT_CHANGE,
+        () ->
+            applyMutation(MutationRequest.newBuilder().setCreateDirectory(create).setGuard(guard)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FILE, "/a/b/sibling"})
+  void emptiedParentCountsOnlyIfItHadThePath(String path) {
+    commitFile(path, FileEntry.newBuilder());
+    deletePath(path);
+    applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(resolveTarget("/a/b"))));
+    createDirectory("/a/b");
+    if (path.equals(FILE)) {
+      assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+    } else {
+      putGuarded();
+    }
+  }
+
+  @Test
+  void deleteOfAnAbsentKeyCounts() {
+    world.await(
+        GuardChecker.recordChange(
+            index, KeyChange.newBuilder().setPath(FILE).setRemoved(true).build()));
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+    renewGuard();
+    putGuarded();
+  }
+
+  @Test
+  void unconditionalPutsAreOrderedByArrival() {
+    commitFile(FILE, FileEntry.newBuilder().setArrivalTimestamp(guard.getUnchangedSince() - 1));
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+    guard.setUnconditional(true);
+    putGuarded();
+
+    renewGuard();
+    commitFile(FILE, FileEntry.newBuilder().setArrivalTimestamp(guard.getUnchangedSince() + 1));
+    assertRefused(ErrorCode.SUPERSEDED, this::putGuarded);
+  }
+
+  @Test
+  void renamedFileSupersedesNoPut() {
+    guard.setUnconditional(true);
+    commitFile("/other", FileEntry.newBuilder().setArrivalTimestamp(guard.getUnchangedSince() + 1));
+    renamePath("/other", FILE);
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+  }
+
+  @Test
+  void deleteLeavesALaterFile() {
+    guard.clearWrittenPath().setRemovedPath(FILE);
+    commitFile(FILE, FileEntry.newBuilder());
+    var delete = Delete.newBuilder().setTarget(resolveTarget(FILE));
+    assertRefused(
+        ErrorCode.CONCURRENT_CHANGE,
+        () -> applyMutation(MutationRequest.newBuilder().setDelete(delete).setGuard(guard)));
+  }
+
+  @Test
+  void retryTokenOutlastsTheHistory() {
+    guard.setRetryToken(7);
+    putGuarded();
+    deletePath(FILE);
+    world.runFor(Duration.ofMinutes(15));
+    guard.setRetryToken(8);
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+    renewGuard();
+    guard.setRetryToken(7);
+    assertRefused(ErrorCode.SUPERSEDED, this::putGuarded);
+  }
+
+  private void renewGuard() {
+    guard.setUnchangedSince(world.await(index.takeTimestamp()));
+  }
+
+  private void putGuarded() {
+    var create = CreateFile.newBuilder().setTarget(resolveTarget(FILE)).setOverwrite(true);
+    applyMutation(MutationRequest.newBuilder().setCreateFile(create).setGuard(guard));
+  }
+
+  private long getParentId() {
+    return lookUp(NamespacePath.parse("/a/b")).getDirectory().getDirectoryId();
+  }
+
+  private void splitParent() {
+    assertThat(world.await(index.splitIfLarge(getParentId(), Integer.MAX_VALUE))).isTrue();
+  }
+
+  private void pruneTombstone() {
+    Transaction transaction = index.beginTransaction();
+    transaction.clearSlot(new SlotKey(getParentId(), "file"));
+    world.await(transaction.commit());
+  }
+
+  private static void assertRefused(ErrorCode expectedCode, Runnable mutation) {
+    assertThatThrownBy(mutation::run)
+        .cause()
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+}
