@@ -71,7 +71,7 @@ public final class RetryingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
-    return retryRequest(() -> store.listObjects(request));
+    return retryRequest(() -> DotNameListing.listObjects(store, request));
   }
 
   @Override

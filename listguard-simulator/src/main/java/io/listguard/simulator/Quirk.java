@@ -11,5 +11,9 @@ public enum Quirk {
   /** Ceph 16: the conditions on a copy's source are ignored. */
   IGNORED_COPY_CONDITIONS,
   /** SeaweedFS: a backslash in a key becomes a slash. */
-  BACKSLASH_AS_SLASH
+  BACKSLASH_AS_SLASH,
+  /** MinIO: while the object {@code a} exists, no key under {@code a/} is listed. */
+  OBJECT_HIDES_PREFIX,
+  /** MinIO: a listing gets 400 if its prefix or start key has the component "." or "..". */
+  REJECTED_DOT_COMPONENTS
 }

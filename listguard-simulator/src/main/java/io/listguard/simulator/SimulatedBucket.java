@@ -2,6 +2,7 @@ package io.listguard.simulator;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -24,15 +25,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The whole bucket, as any one process serves it. */
 final class SimulatedBucket implements S3Backend {
   private static final int MAX_INLINE_BYTES = 32 << 10;
+  private static final Pattern DOT_COMPONENT = Pattern.compile("(^|/)\\s*\\.\\.?\\s*(/|$)");
 
   private final ShardRouter router;
   private final Scheduler scheduler;
@@ -175,6 +181,33 @@ final class SimulatedBucket implements S3Backend {
 
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
+    if (hasQuirk(Quirk.REJECTED_DOT_COMPONENTS)
+        && Stream.of(request.prefix(), request.startAfter())
+            .anyMatch(DOT_COMPONENT.asPredicate())) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_ARGUMENT, "prefix or start-after has the component '.' or '..'");
+    }
+    CompletableFuture<ListPage> page = readPage(request);
+    return hasQuirk(Quirk.OBJECT_HIDES_PREFIX)
+        ? page.thenCompose(this::removeKeysUnderObjects)
+        : page;
+  }
+
+  private CompletableFuture<ListPage> removeKeysUnderObjects(ListPage page) {
+    return Futures.filterAll(page.objects(), object -> hasNoAncestorObject(object.key()))
+        .thenCombine(
+            Futures.filterAll(page.commonPrefixes(), this::hasNoAncestorObject),
+            (objects, prefixes) -> new ListPage(objects, prefixes, page.nextContinuationToken()));
+  }
+
+  private CompletableFuture<Boolean> hasNoAncestorObject(String key) {
+    return Futures.mapAll(
+            IntStream.range(1, key.length()).filter(end -> key.charAt(end) == '/').boxed().toList(),
+            end -> router.readKey(toStoredKey(key.substring(0, end)), /* consistent= */ true))
+        .thenApply(ancestors -> ancestors.stream().allMatch(Optional::isEmpty));
+  }
+
+  private CompletableFuture<ListPage> readPage(ListRequest request) {
     String token = request.continuationToken();
     ByteString startKey =
         token != null

@@ -164,10 +164,10 @@ record SlotTaskRunner(
         changes.deleteRow(pending.row());
       }
     }
-    return CompletableFuture.allOf(
+    return changes.commitAfter(
+        CompletableFuture.allOf(
             pruner.pruneTombstones(view, tombstones, changes),
             relocator.relocateFiles(view, filesToCopy, changes),
-            directChanges.checkSuspects(view, suspects, changes))
-        .thenCompose(unused -> changes.commit());
+            directChanges.checkSuspects(view, suspects, changes)));
   }
 }

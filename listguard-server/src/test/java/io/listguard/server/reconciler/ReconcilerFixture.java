@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,9 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   /** How long the replies of some store methods take, by method name. */
   final Map<String, Duration> replyDelays = new HashMap<>();
+
+  /** Selects the store requests that are refused, by method name and first argument. */
+  BiPredicate<String, Object> isRejected = (methodName, argument) -> false;
 
   private final Settings settings;
   private final int splitThreshold;
@@ -118,8 +122,12 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
                     ? CompletableFuture.failedFuture(
                         new ObjectStoreException(
                             ObjectStoreException.Kind.THROTTLED, "Disconnected"))
-                    : TestBucket.invokeStore(connection, method, arguments)
-                        .thenCompose(reply -> delayReply(scheduler, method.getName(), reply)));
+                    : arguments != null && isRejected.test(method.getName(), arguments[0])
+                        ? CompletableFuture.failedFuture(
+                            new ObjectStoreException(
+                                ObjectStoreException.Kind.REJECTED, "Rejected"))
+                        : TestBucket.invokeStore(connection, method, arguments)
+                            .thenCompose(reply -> delayReply(scheduler, method.getName(), reply)));
     ObjectStore store = new RetryingObjectStore(interruptible, scheduler, Duration.ofSeconds(5));
     var listener =
         new ReconcilerListener(scheduler, transactions.getIndex(), store, config, metrics);

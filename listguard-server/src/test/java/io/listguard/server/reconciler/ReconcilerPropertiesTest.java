@@ -3,9 +3,15 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.listguard.common.Units;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.index.format.Table;
+import io.listguard.simulator.SimulatorSettings;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -58,5 +64,30 @@ class ReconcilerPropertiesTest extends RandomWorkloadTestBase {
     fixture.bucket.setBoundViolated(false);
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(30));
     checkFileContents();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void nothingReappearsInMergedDirectoriesAtThirtyLagBounds(int seed) {
+    startCluster(seed);
+    String lag = Units.formatDuration(ReconcilerFixture.LAG.multipliedBy(30));
+    fixture
+        .bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LIST_LAG.key(),
+                lag,
+                SimulatorSettings.DELETE_LAG.key(),
+                lag,
+                SimulatorSettings.OVERWRITE_LAG.key(),
+                lag));
+    Consumer<Duration> waitAndCheck =
+        duration -> {
+          fixture.world.runFor(duration);
+          assertThat(fixture.listKeys()).containsExactlyElementsOf(model.keySet());
+        };
+    runWorkload(waitAndCheck);
+    Collections.nCopies(20, ReconcilerFixture.LAG.multipliedBy(3)).forEach(waitAndCheck);
   }
 }

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.Finding;
+import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store whose listing replica returns long after it missed some deletes. */
@@ -151,5 +155,61 @@ class RetainedTombstoneTest {
     bucket.setStaleObjects(List.of());
     fixture.world.runFor(RETENTION.dividedBy(4));
     assertThat(fixture.cluster.countRows(Table.RETAINED_TOMBSTONE)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d/a", "other bytes"})
+  void overwrittenFileStaysDeletedIfAStaleListingShowsItsFirstVersion(String content) {
+    overwriteAndAwaitCopy(content);
+    List<ObjectSummary> copy = bucket.getControl().listTruth("d/a");
+    fixture.deletePath("/d/a");
+    bucket.setListedVersion(initialObjects.get(0));
+    fixture.world.runFor(LAG.multipliedBy(30));
+    bucket.setListedVersion(null);
+    fixture.world.runFor(LAG.multipliedBy(10));
+    bucket.setStaleObjects(copy);
+    assertThat(fixture.listKeys()).doesNotContain("d/a");
+    assertThat(bucket.getContents()).doesNotContainKey("d/a");
+  }
+
+  @Test
+  void copyThatADirectWriteReplacedStaysHidden() {
+    overwriteAndAwaitCopy("second");
+    List<ObjectSummary> copy = bucket.getControl().listTruth("d/a");
+    fixture.deletePath("/d/a");
+    fixture.world.runFor(LAG);
+    bucket.putObject("d/a", "direct");
+    fixture.world.runUntil(() -> fixture.cluster.countRows(Table.CLAIM) == 0, RETENTION);
+    bucket.getControl().configure(Map.of(SimulatorSettings.DELETE_LAG.key(), "0s"));
+    bucket.deleteObject("d/a");
+    fixture.awaitIdle("/d");
+    bucket.setStaleObjects(copy);
+    assertThat(fixture.listKeys()).doesNotContain("d/a");
+  }
+
+  private void overwriteAndAwaitCopy(String content) {
+    fixture.putFile("/d/a", content);
+    fixture.world.runUntil(() -> bucket.getControl().listTruth("d/a").isEmpty(), RETENTION);
+    fixture.world.runUntil(() -> !bucket.getControl().listTruth("d/a").isEmpty(), RETENTION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d, false", "_temporary, false", "_temporary, true"})
+  void deletedDirectoryStaysHiddenAfterAFileUsedItsName(String parent, boolean recursive) {
+    bucket.setQuirks("empty-prefixes");
+    bucket.putObject(parent + "/old/file", "content");
+    fixture.world.runFor(LAG);
+    String path = "/" + parent + "/old";
+    fixture.deletePath(path + "/file");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(
+                Delete.newBuilder()
+                    .setTarget(fixture.resolveTarget(path))
+                    .setRecursive(recursive)));
+    fixture.putFile(path, "file");
+    fixture.deletePath(path);
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(fixture.listKeys()).doesNotContain(parent + "/old/");
   }
 }

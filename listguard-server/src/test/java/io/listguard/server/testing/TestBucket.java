@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The simulated store as a test sees it: blocking writes, faults, and contents without lag. */
 public final class TestBucket {
@@ -47,6 +48,7 @@ public final class TestBucket {
   private BiConsumer<Method, Object[]> callListener = (method, arguments) -> {};
   private List<ObjectSummary> staleObjects = List.of();
 
+  private @Nullable ObjectSummary listedVersion;
   private boolean faulty;
   private double delayRate;
   private long lastDelayEndNanos;
@@ -86,7 +88,7 @@ public final class TestBucket {
               .thenApply(
                   reply ->
                       reply instanceof ListPage page
-                          ? addStaleObjects((ListRequest) arguments[0], page)
+                          ? addStaleObjects((ListRequest) arguments[0], applyListedVersion(page))
                           : reply)
               .thenCompose(this::delayRandomly)
               .whenCompleteAsync((value, failure) -> {}, scheduler);
@@ -101,6 +103,23 @@ public final class TestBucket {
   /** Adds deleted {@code objects} to the last page of every listing, as a stale replica would. */
   public void setStaleObjects(List<ObjectSummary> objects) {
     staleObjects = objects;
+  }
+
+  /** Makes listings show {@code version} in place of any other version of its key. */
+  public void setListedVersion(@Nullable ObjectSummary version) {
+    listedVersion = version;
+  }
+
+  private ListPage applyListedVersion(ListPage page) {
+    ObjectSummary version = listedVersion;
+    return version == null
+        ? page
+        : new ListPage(
+            page.objects().stream()
+                .map(object -> object.key().equals(version.key()) ? version : object)
+                .toList(),
+            page.commonPrefixes(),
+            page.nextContinuationToken());
   }
 
   public void setQuirks(String quirks) {

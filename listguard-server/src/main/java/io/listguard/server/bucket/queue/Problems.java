@@ -1,6 +1,7 @@
 package io.listguard.server.bucket.queue;
 
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 
 /** Descriptions of work that cannot finish without an operator. */
 public final class Problems {
@@ -24,5 +25,9 @@ public final class Problems {
         + "' is longer than "
         + ObjectStore.MAX_KEY_BYTES
         + " bytes; rename it to a shorter path";
+  }
+
+  public static String describeRejectedRead(String key, ObjectStoreException rejection) {
+    return "Cannot check the object at '" + key + "': " + rejection.getMessage();
   }
 }

@@ -149,16 +149,20 @@ public record WorkRecorder(
 
   /** Keeps what a directory's tombstone hides, since the next use of its name replaces the slot. */
   private void retainSubtree(Transaction transaction, Position position, Removal removal) {
-    if (!Removals.isNonRecursive(removal) && !isInTemporaryDirectory(position)) {
-      rowKeys
-          .locateRetainedAtPath(position.toPath().toPrefix())
-          .put(
-              transaction,
-              RetainedTombstone.newBuilder()
-                  .setEpochSecond(removal.getLatestEpochSecond())
-                  .setCreatedTimestamp(index.getLatestTimestamp())
-                  .setOnlyAtPath(true)
-                  .build());
+    RowAddress address = rowKeys.locateRetainedAtPath(position.toPath().toPrefix());
+    var tombstone =
+        RetainedTombstone.newBuilder()
+            .setCreatedTimestamp(index.getLatestTimestamp())
+            .setOnlyAtPath(true);
+    boolean backedParent = DirectoryIds.isBacked(position.parent().getId());
+    if (Removals.isNonRecursive(removal)) {
+      if (backedParent) {
+        // It hides only a common prefix without objects, so it must not replace a row with a date.
+        transaction.putRowIfAbsent(
+            address.partition(), address.key(), tombstone.build().toByteString());
+      }
+    } else if (backedParent || !isInTemporaryDirectory(position)) {
+      address.put(transaction, tombstone.setEpochSecond(removal.getLatestEpochSecond()).build());
     }
   }
 

@@ -17,9 +17,8 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.index.format.Rows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -38,6 +38,11 @@ public record StoreProbe(
 
   /** A page has this many keys for each target that the previous page covered. */
   private static final int KEYS_PER_TARGET = 32;
+
+  /** After a page with so few targets, the others are listed in concurrent ranges. */
+  private static final int MAX_SPARSE_TARGETS_PER_PAGE = 16;
+
+  private static final int MAX_SEQUENTIAL_TARGETS = 64;
 
   /** The objects and common prefixes that the store showed. */
   public record Observation(Map<String, ObjectSummary> objects, Set<String> prefixes) {
@@ -116,7 +121,7 @@ public record StoreProbe(
   public CompletableFuture<Observation> observeKeys(String prefix, Collection<String> targets) {
     NavigableSet<String> remaining = new TreeSet<>(Rows::compareText);
     targets.stream().filter(StoreProbe::isWithinKeyLimit).forEach(remaining::add);
-    var observation = new Observation(new HashMap<>(), new HashSet<>());
+    var observation = new Observation(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     if (remaining.isEmpty()) {
       return completedFuture(observation);
     }
@@ -124,8 +129,16 @@ public record StoreProbe(
     boolean endsInChildPrefix = shared.length() > prefix.length() && shared.endsWith("/");
     ListRequest first =
         ListRequest.ofDirectory(endsInChildPrefix ? dropLastCharacter(shared) : shared);
+    return observeRange(first.withMaxKeys(getPageSize(remaining.size())), remaining, observation)
+        .thenApply(unused -> observation);
+  }
+
+  /** Adds to {@code observation} what the store shows of {@code remaining}, which it consumes. */
+  private CompletableFuture<Void> observeRange(
+      ListRequest first, NavigableSet<String> remaining, Observation observation) {
+    List<CompletableFuture<Void>> forks = new ArrayList<>();
     Queue<ListRequest> next = new ArrayDeque<>();
-    next.add(skipTo(first, remaining.first()).withMaxKeys(getPageSize(remaining.size())));
+    next.add(skipTo(first, remaining.first()));
     return Futures.repeatWhile(
             () ->
                 listPage(next.remove())
@@ -143,9 +156,14 @@ public record StoreProbe(
                           String lastKey = getLastKey(page);
                           Set<String> covered = remaining.headSet(lastKey, true);
                           ListRequest request = first.withMaxKeys(getPageSize(covered.size()));
+                          boolean sparse = covered.size() <= MAX_SPARSE_TARGETS_PER_PAGE;
                           covered.clear();
                           if (remaining.isEmpty() || page.nextContinuationToken() == null) {
                             return false;
+                          }
+                          while (sparse && remaining.size() > MAX_SEQUENTIAL_TARGETS) {
+                            forks.add(
+                                observeRange(request, removeLastTargets(remaining), observation));
                           }
                           ListRequest skipping = skipTo(request, remaining.first());
                           return next.add(
@@ -154,7 +172,15 @@ public record StoreProbe(
                                   ? skipping
                                   : request.withContinuationToken(page.nextContinuationToken()));
                         }))
-        .thenApply(unused -> observation);
+        .thenCompose(unused -> Futures.runAll(forks, fork -> fork));
+  }
+
+  private static NavigableSet<String> removeLastTargets(NavigableSet<String> targets) {
+    NavigableSet<String> removed = new TreeSet<>(Rows::compareText);
+    while (removed.size() < MAX_SEQUENTIAL_TARGETS) {
+      removed.add(targets.pollLast());
+    }
+    return removed;
   }
 
   private static int getPageSize(int targetCount) {

@@ -85,6 +85,14 @@ public final class ChangeBatch {
     return commitAndCheck().thenRun(() -> {});
   }
 
+  /** Commits once {@code producer} has ended, even if it fails, and then propagates its failure. */
+  public CompletableFuture<Void> commitAfter(CompletableFuture<Void> producer) {
+    return producer
+        .exceptionally(failure -> null)
+        .thenCompose(unused -> commit())
+        .thenCompose(unused -> producer);
+  }
+
   /** Fails with a {@link ConflictException} that names {@code subject} if a change is dropped. */
   public CompletableFuture<Void> commitAll(String subject) {
     return commitAndCheck()

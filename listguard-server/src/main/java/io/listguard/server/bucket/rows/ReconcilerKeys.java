@@ -67,6 +67,13 @@ public record ReconcilerKeys(int partitionCount) {
     return prefixes;
   }
 
+  /** Returns the keys of the objects that would have the name of a directory above {@code key}. */
+  public static List<String> getAncestorKeys(String key) {
+    return getDirectoryPrefixes(key).stream()
+        .map(prefix -> prefix.substring(0, prefix.length() - 1))
+        .toList();
+  }
+
   /** Returns the partition of the claim on {@code objectKey}. */
   public int getPartition(String objectKey) {
     int hash =

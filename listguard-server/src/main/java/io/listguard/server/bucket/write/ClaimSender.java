@@ -22,6 +22,7 @@ import io.listguard.server.bucket.rows.CopyOrigin;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
@@ -120,8 +121,8 @@ public final class ClaimSender {
    * requests continue.
    *
    * @param groups each is committed as a whole, and has only writes or only deletes of sibling keys
-   * @param observedNanos when the store was asked about the keys. After a request window nothing is
-   *     claimed, because a direct writer may have written them since.
+   * @param observedNanos when the store was asked about the keys. After a request window each key
+   *     is checked again before its request, because a direct writer may have written it since.
    */
   public CompletableFuture<List<ClaimAttempt>> startAttempts(
       List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
@@ -169,7 +170,7 @@ public final class ClaimSender {
     var results = new ChangeBatch(index);
     Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
         batch ->
-            sendAttempts(batch.attempts())
+            sendAttempts(batch.attempts(), observedNanos)
                 .thenAccept(sent -> recordResults(batch.row(), sent, results));
     Periodic.ignoreResult(
         limiter
@@ -180,12 +181,9 @@ public final class ClaimSender {
                       Futures.call(clock::readTime)
                           .thenCompose(
                               now ->
-                                  scheduler.nanoTime() - observedNanos > requestWindow.toNanos()
-                                      ? CompletableFuture.completedFuture(List.<ClaimedBatch>of())
-                                      : claims.commitTogether(
-                                          groups,
-                                          (part, transaction) ->
-                                              writeClaims(transaction, part, now))),
+                                  claims.commitTogether(
+                                      groups,
+                                      (part, transaction) -> writeClaims(transaction, part, now))),
                       claimed);
                   return claimed.thenComposeAsync(
                       batches -> Futures.runAll(batches, sendRequests), scheduler);
@@ -208,6 +206,10 @@ public final class ClaimSender {
                     attempt.withClaim(
                         attempt.claim().toBuilder()
                             .setDeadlineEpochSecond(deadline)
+                            .setStartEpochSecond(
+                                attempt.claim().getAttemptCount() == 0
+                                    ? now.getEpochSecond()
+                                    : attempt.claim().getStartEpochSecond())
                             .setDueTimestamp(dueTimestamp)
                             .setAttemptCount(attempt.claim().getAttemptCount() + 1)
                             .setFenced(
@@ -258,24 +260,35 @@ public final class ClaimSender {
   }
 
   /** Returns {@code attempts} with the result of each in its claim. */
-  private CompletableFuture<List<ClaimAttempt>> sendAttempts(List<ClaimAttempt> attempts) {
-    return Futures.mapAll(splitIntoSequences(attempts), this::sendSequence)
+  private CompletableFuture<List<ClaimAttempt>> sendAttempts(
+      List<ClaimAttempt> attempts, long observedNanos) {
+    return Futures.mapAll(
+            splitIntoSequences(attempts), sequence -> sendSequence(sequence, observedNanos))
         .thenApply(sequences -> sequences.stream().flatMap(List::stream).toList());
   }
 
-  private CompletableFuture<List<ClaimAttempt>> sendSequence(List<ClaimAttempt> attempts) {
+  private CompletableFuture<List<ClaimAttempt>> sendSequence(
+      List<ClaimAttempt> attempts, long observedNanos) {
     List<ClaimAttempt> sent = new ArrayList<>();
     return Futures.repeatWhile(
             () ->
-                sendAttempt(attempts.get(sent.size()))
+                sendAttempt(attempts.get(sent.size()), observedNanos)
                     .thenAccept(sent::add)
                     .thenApply(unused -> sent.size() < attempts.size()))
         .thenApply(unused -> sent);
   }
 
-  private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt) {
-    return Futures.call(
+  private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt, long observedNanos) {
+    boolean outdated =
+        StagingKeys.isNaturalKey(attempt.key())
+            && scheduler.nanoTime() - observedNanos > requestWindow.toNanos();
+    return Futures.<Void>call(
             () ->
+                outdated
+                    ? writer.requireUnchangedKey(attempt)
+                    : CompletableFuture.completedFuture(null))
+        .thenCompose(
+            unchanged ->
                 attempt.claim().hasWrite()
                     ? writer
                         .writeObject(attempt)

@@ -19,6 +19,7 @@ import io.listguard.objectstore.WriteMode;
 import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -233,6 +234,25 @@ public final class ObjectWriter {
         store.headObject(key).thenApply(Optional::of),
         Kind.NOT_FOUND,
         absence -> completedFuture(Optional.empty()));
+  }
+
+  /**
+   * Fails with {@link OccupiedKeyException} if HEAD shows an object that the attempt must not
+   * remove.
+   */
+  CompletableFuture<Void> requireUnchangedKey(ClaimAttempt attempt) {
+    ReleasedVersions versions = attempt.claim().getVersions();
+    // A store may round a date up in HEAD, and down in LIST.
+    long latestSecond = Math.max(versions.getEpochSecond() + 1, versions.getAnyBeforeEpochSecond());
+    return findHead(attempt.key())
+        .thenAccept(
+            head -> {
+              if (head.isPresent()
+                  && (attempt.claim().hasWrite()
+                      || head.get().summary().lastModified().getEpochSecond() > latestSecond)) {
+                throw new OccupiedKeyException(attempt.key());
+              }
+            });
   }
 
   /** Deletes the object of a delete claim, or fails with {@link OccupiedKeyException}. */

@@ -92,7 +92,10 @@ public final class Transaction {
    * Writes the row unless it exists when the partition applies the transaction. Never conflicts.
    */
   public void putRowIfAbsent(int partition, ByteString key, ByteString value) {
-    getRow(partition, key).setValueIfAbsent(value);
+    RowUpdate.Builder row = getRow(partition, key);
+    if (!row.hasValue()) {
+      row.setValueIfAbsent(value);
+    }
   }
 
   public void deleteRow(int partition, ByteString key) {

@@ -154,7 +154,9 @@ public record ClaimDecider(
 
     CompletableFuture<Void> run(Collection<ClaimObservation> observations, long observedNanos) {
       for (ClaimObservation observed : observations) {
-        if (observed.settled().claim().hasWrite()) {
+        if (observed.state() == ObjectState.UNREADABLE) {
+          postpone(observed.settled(), observed.settled().claim().getProblem());
+        } else if (observed.settled().claim().hasWrite()) {
           resolveWrite(observed);
         } else {
           resolveDelete(observed);
@@ -174,6 +176,7 @@ public record ClaimDecider(
             }
           });
       return reportLagViolations()
+          .thenCompose(unused -> finisher.retainReplacedVersions(decisions.values()))
           .thenCompose(unused -> changes.commit())
           .thenCompose(unused -> sender.startAttempts(attempts, observedNanos, transaction -> {}))
           .thenRun(() -> {});
@@ -269,8 +272,12 @@ public record ClaimDecider(
     }
 
     /** Turns a write that is no longer needed into the delete of what it wrote. */
-    private void discardWrite(ClaimObservation observed) {
-      SettledClaim settled = observed.settled();
+    private void discardWrite(ClaimObservation listed) {
+      SettledClaim settled = listed.settled();
+      ClaimObservation observed =
+          classifier.predatesWrite(settled.claim(), listed.getEpochSecond())
+              ? new ClaimObservation(settled, ObjectState.NONE, listed.object())
+              : listed;
       long latestSecond = classifier.getLatestOwnSecond(settled.claim());
       if (observed.state() == ObjectState.FOREIGN || observed.getEpochSecond() > latestSecond) {
         getDecision(settled).replacedObjects.add(observed);
@@ -278,10 +285,13 @@ public record ClaimDecider(
       }
       Claim.Builder delete =
           Claim.newBuilder().setId(settled.claim().getId()).setEtag(settled.claim().getEtag());
+      // After several attempts the listing may show the object of an earlier one.
       delete
           .getVersionsBuilder()
           .setEpochSecond(
-              observed.state() == ObjectState.NONE ? latestSecond : observed.getEpochSecond());
+              observed.state() == ObjectState.NONE || settled.claim().getAttemptCount() > 1
+                  ? latestSecond
+                  : observed.getEpochSecond());
       resolveDelete(
           new ClaimObservation(settled.withClaim(delete), observed.state(), observed.object()));
     }

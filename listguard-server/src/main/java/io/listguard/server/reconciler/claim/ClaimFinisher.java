@@ -18,10 +18,12 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Writes a {@link ClaimRowDecision}: it switches entries to their copies, and ends ownerships. */
@@ -30,6 +32,24 @@ public record ClaimFinisher(
     WorkRecorder recorder,
     RetainedTombstones retainedTombstones,
     ObjectClassifier classifier) {
+  /**
+   * Hides the version of each claim that a direct write has replaced, since a stale answer can show
+   * it again. It must complete before {@link #applyDecision} commits.
+   */
+  CompletableFuture<Void> retainReplacedVersions(Collection<ClaimRowDecision> decisions) {
+    Map<String, Long> seconds = new LinkedHashMap<>();
+    for (ClaimRowDecision decision : decisions) {
+      for (ClaimObservation observed : decision.replacedObjects) {
+        seconds.put(
+            observed.settled().key(),
+            Math.min(
+                classifier.getLatestOwnSecond(observed.settled().claim()),
+                observed.getEpochSecond() - 1));
+      }
+    }
+    return retainedTombstones.retainObjects(seconds);
+  }
+
   /** Each claim that does not end gets a row of its own, for a later scan. */
   void applyDecision(
       Transaction transaction,

@@ -8,7 +8,9 @@ record ClaimObservation(SettledClaim settled, ObjectState state, ObjectSummary o
   enum ObjectState {
     NONE,
     EXPECTED,
-    FOREIGN
+    FOREIGN,
+    /** The store rejects the HEAD that would identify the object. The claim has the problem. */
+    UNREADABLE
   }
 
   long getEpochSecond() {

@@ -2,9 +2,11 @@ package io.listguard.server.reconciler.claim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.queue.Problems;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.reconciler.claim.ClaimObservation.ObjectState;
@@ -21,11 +23,31 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
           new ClaimObservation(
               settled, ObjectState.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
     }
-    return isExpectedObject(settled.claim(), object)
-        .thenApply(
-            expected ->
+    return recoverRejection(
+        settled,
+        object,
+        isExpectedObject(settled.claim(), object)
+            .thenApply(
+                expected ->
+                    new ClaimObservation(
+                        settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object)));
+  }
+
+  private static CompletableFuture<ClaimObservation> recoverRejection(
+      SettledClaim settled,
+      ObjectSummary object,
+      CompletableFuture<ClaimObservation> classification) {
+    return ObjectStoreException.recover(
+        classification,
+        ObjectStoreException.Kind.REJECTED,
+        rejection ->
+            completedFuture(
                 new ClaimObservation(
-                    settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object));
+                    settled.withClaim(
+                        settled.claim().toBuilder()
+                            .setProblem(Problems.describeRejectedRead(object.key(), rejection))),
+                    ObjectState.UNREADABLE,
+                    object)));
   }
 
   /**
@@ -33,16 +55,19 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
    */
   CompletableFuture<ClaimObservation> classifyByStamp(ClaimObservation observed) {
     SettledClaim settled = observed.settled();
-    return probe
-        .findHead(settled.key())
-        .thenApply(
-            head ->
-                head.isPresent()
-                        && head.get().summary().lastModified().getEpochSecond()
-                            >= observed.getEpochSecond()
-                        && !ObjectWriter.hasStamp(head.get(), settled.claim())
-                    ? new ClaimObservation(settled, ObjectState.FOREIGN, observed.object())
-                    : observed);
+    return recoverRejection(
+        settled,
+        observed.object(),
+        probe
+            .findHead(settled.key())
+            .thenApply(
+                head ->
+                    head.isPresent()
+                            && head.get().summary().lastModified().getEpochSecond()
+                                >= observed.getEpochSecond()
+                            && !ObjectWriter.hasStamp(head.get(), settled.claim())
+                        ? new ClaimObservation(settled, ObjectState.FOREIGN, observed.object())
+                        : observed));
   }
 
   /** An ETag does not identify a version, since a direct writer may store the same bytes again. */
@@ -51,7 +76,7 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
     if (second < claim.getVersions().getAnyBeforeEpochSecond()) {
       return completedFuture(true);
     }
-    if (!claim.hasWrite() && second > getLatestOwnSecond(claim)) {
+    if (claim.hasWrite() ? predatesWrite(claim, second) : second > getLatestOwnSecond(claim)) {
       return completedFuture(false);
     }
     return isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())
@@ -63,6 +88,21 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
                     head.isPresent()
                         && head.get().summary().etag().equals(object.etag())
                         && ObjectWriter.hasStamp(head.get(), claim));
+  }
+
+  /**
+   * Returns whether a version dated {@code second} is one that only a stale answer can show: the
+   * acknowledged write of {@code claim} replaced it, or the key was found absent a lag bound after
+   * it.
+   */
+  boolean predatesWrite(Claim claim, long second) {
+    long unseenSeconds =
+        claim.getEtag().isEmpty()
+            ? config.getLagSeconds() + config.getRequestWindow().toSeconds()
+            : 0;
+    return claim.getStartEpochSecond() != 0
+        && second + unseenSeconds + config.clockMargin().toSeconds() + 1
+            < claim.getStartEpochSecond();
   }
 
   static boolean isEmptyMarker(Claim claim, ObjectSummary object) {

@@ -8,6 +8,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
@@ -115,7 +116,22 @@ public final class DirectoryMarkerReconciler {
                 });
     // The emptiness of a busy merged directory stays unknown, which must not stop its other tasks.
     return Futures.recover(
-        reconciled, ConflictException.class, conflict -> queueTask(view, List.of()));
+        ObjectStoreException.recover(
+            reconciled,
+            ObjectStoreException.Kind.REJECTED,
+            rejection -> reportRejection(view, task, rejection)),
+        ConflictException.class,
+        conflict -> queueTask(view, List.of()));
+  }
+
+  private CompletableFuture<Void> reportRejection(
+      DirectoryView view, @Nullable PendingSlot task, ObjectStoreException rejection) {
+    if (task == null) {
+      return queueTask(view, List.of());
+    }
+    var changes = new ChangeBatch(index);
+    task.reportProblem(recorder, changes, Problems.describeRejectedRead(view.prefix(), rejection));
+    return changes.commitAll("The marker task of " + view.prefix());
   }
 
   private CompletableFuture<Boolean> needsMarker(DirectoryView view) {

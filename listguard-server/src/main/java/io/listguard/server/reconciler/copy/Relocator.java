@@ -33,6 +33,7 @@ import io.listguard.server.index.proto.NamedSlot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +47,10 @@ import java.util.stream.Collectors;
 /**
  * Starts the copy of each file to its natural key.
  *
- * <p>Invariant: a copy overwrites nothing and lands under no locked prefix. Its key is found
- * unowned and then absent from the store, and the claim commits only if the key is still unowned
- * and the file's slot and path are unchanged. No other file can have claimed the key in between.
+ * <p>Invariant: a copy overwrites nothing and lands neither under nor above a locked prefix. Its
+ * key is found unowned and then absent from the store, and the claim commits only if the key is
+ * still unowned and the file's slot and path are unchanged. No other file can have claimed the key
+ * in between.
  */
 public record Relocator(
     Scheduler scheduler,
@@ -155,9 +157,23 @@ public record Relocator(
           .filter(key -> !StoreProbe.isWithinKeyLimit(key))
           .forEach(key -> rejectCopy(key, Problems.describeLongKey(key)));
       return deferEarlySuccessFile()
-          .thenCompose(unused -> rowFinder.findOwned(candidates.keySet()))
-          .thenAccept(owned -> owned.keySet().forEach(this::deferCopy))
+          .thenCompose(unused -> deferReferencedKeys())
           .thenCompose(unused -> claimAbsentKeys());
+    }
+
+    /**
+     * MinIO lists nothing under an object's key, so a copy waits for the work under its key too.
+     */
+    private CompletableFuture<Void> deferReferencedKeys() {
+      List<String> keys = List.copyOf(candidates.keySet());
+      return rowFinder
+          .findUnreferenced(keys)
+          .thenApply(HashSet::new)
+          .thenAccept(
+              unreferenced ->
+                  keys.stream()
+                      .filter(key -> !unreferenced.contains(key))
+                      .forEach(this::deferCopy));
     }
 
     private CompletableFuture<List<ClaimAttempt>> claimAbsentKeys() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.queue.PendingSlot;
 import io.listguard.server.bucket.queue.Problems;
@@ -113,7 +114,8 @@ public record Pruner(
         .thenCompose(locked -> findUnreferenced(locked ? List.of() : tombstones))
         .thenCompose(unreferenced -> findUnlisted(prefix, unreferenced, changes))
         .thenCompose(
-            unlisted -> view.merged() ? findUnreadable(unlisted) : completedFuture(unlisted))
+            unlisted ->
+                view.merged() ? findUnreadable(unlisted, changes) : completedFuture(unlisted))
         .thenCompose(this::findUnreferenced)
         .thenCompose(verified -> retainDirectories(verified).thenApply(unused -> verified));
   }
@@ -202,15 +204,30 @@ public record Pruner(
         .thenApply(hidden -> hidden ? Optional.of(prefix) : Optional.empty());
   }
 
-  private CompletableFuture<List<Tombstone>> findUnreadable(List<Tombstone> tombstones) {
+  private CompletableFuture<List<Tombstone>> findUnreadable(
+      List<Tombstone> tombstones, ChangeBatch changes) {
     return Futures.filterAll(
         tombstones,
         tombstone ->
             StoreProbe.isWithinKeyLimit(tombstone.key())
-                ? probe
-                    .findHead(tombstone.key())
-                    .thenApply(head -> head.isEmpty() || !tombstone.hides(head.get().summary()))
+                ? isUnreadable(tombstone, changes)
                 : completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> isUnreadable(Tombstone tombstone, ChangeBatch changes) {
+    return ObjectStoreException.recover(
+        probe
+            .findHead(tombstone.key())
+            .thenApply(head -> head.isEmpty() || !tombstone.hides(head.get().summary())),
+        ObjectStoreException.Kind.REJECTED,
+        rejection -> {
+          PendingSlot task = tombstone.task();
+          if (task != null) {
+            task.reportProblem(
+                recorder, changes, Problems.describeRejectedRead(tombstone.key(), rejection));
+          }
+          return completedFuture(false);
+        });
   }
 
   /** The tombstone of each object was retained when its delete was verified. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Prunes retained tombstones. A row is removed only after the retention, and only if the store then
@@ -26,13 +27,47 @@ import java.util.concurrent.CompletableFuture;
  */
 public record RetainedTombstoneSweeper(
     RetainedTombstones retained, StoreProbe probe, StoreFilter filter, Duration retention) {
+  /** A page that fails does not keep the sweep from the next. */
   public CompletableFuture<Void> sweepPartition(int partition) {
+    List<CompletableFuture<Void>> sweeps = new ArrayList<>();
     return retained
         .rows()
         .scanRows(
             List.of(partition),
             Table.RETAINED_TOMBSTONE.newKey(),
-            page -> sweepPage(page).thenApply(unused -> true));
+            page -> {
+              CompletableFuture<Void> sweep = findCandidates(page).thenCompose(this::sweepPage);
+              sweeps.add(sweep);
+              return sweep.handle((unused, failure) -> true);
+            })
+        .thenCompose(unused -> Futures.runAll(sweeps, sweep -> sweep));
+  }
+
+  /**
+   * Returns the rows that are older than the retention. MinIO lists nothing under an object's key,
+   * so a row without a verified delete stays while a file has the name of one of its directories.
+   */
+  private CompletableFuture<List<StoredRow>> findCandidates(List<StoredRow> page) {
+    long expiredTimestamp = retained.index().getLatestTimestamp() - retention.toNanos();
+    List<StoredRow> expired =
+        page.stream()
+            .filter(row -> RetainedTombstones.parse(row).getCreatedTimestamp() <= expiredTimestamp)
+            .toList();
+    return retained
+        .rows()
+        .findOwned(
+            expired.stream().flatMap(RetainedTombstoneSweeper::getBlockingKeys).distinct().toList())
+        .thenApply(
+            owned ->
+                expired.stream()
+                    .filter(row -> getBlockingKeys(row).noneMatch(owned::containsKey))
+                    .toList());
+  }
+
+  private static Stream<String> getBlockingKeys(StoredRow row) {
+    return RetainedTombstones.parse(row).getVerified()
+        ? Stream.empty()
+        : ReconcilerKeys.getAncestorKeys(ReconcilerKeys.getRetainedKey(row)).stream();
   }
 
   private CompletableFuture<Void> sweepPage(List<StoredRow> page) {
@@ -40,9 +75,7 @@ public record RetainedTombstoneSweeper(
     Map<String, Map<String, StoredRow>> objectsByPrefix = new LinkedHashMap<>();
     List<StoredRow> prefixes = new ArrayList<>();
     for (StoredRow row : page) {
-      if (now - RetainedTombstones.parse(row).getCreatedTimestamp() < retention.toNanos()) {
-        continue;
-      }
+
       String key = ReconcilerKeys.getRetainedKey(row);
       if (ReconcilerKeys.isRetainedPrefix(row)) {
         prefixes.add(row);
@@ -53,7 +86,8 @@ public record RetainedTombstoneSweeper(
       }
     }
     var changes = new ChangeBatch(retained.index());
-    return CompletableFuture.allOf(
+    return changes.commitAfter(
+        CompletableFuture.allOf(
             Futures.runAll(
                 objectsByPrefix.entrySet(),
                 siblings ->
@@ -68,8 +102,7 @@ public record RetainedTombstoneSweeper(
                               if (!found) {
                                 changes.deleteRow(row);
                               }
-                            })))
-        .thenCompose(unused -> changes.commit());
+                            }))));
   }
 
   /** A common prefix that is listed without an object would reappear as an empty directory. */
