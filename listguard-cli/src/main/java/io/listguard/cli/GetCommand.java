@@ -1,5 +1,7 @@
 package io.listguard.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.regex.Pattern;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
@@ -22,6 +24,9 @@ import picocli.CommandLine.Parameters;
     description = "Download a file or a directory tree. Each local file is replaced atomically.",
     footer = "%nExample:%n  listguard get /events/day=1 ./day1")
 final class GetCommand extends ClientCommand {
+  private static final Pattern DESCRIPTOR_PATH =
+      Pattern.compile("/dev/std(out|err)|/(dev|proc/[^/]+)/fd/\\d+");
+
   @Mixin Transfers transfers = new Transfers();
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A file or a directory.")
@@ -35,6 +40,7 @@ final class GetCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
+    checkArgument(!destinationText.isEmpty(), "LOCAL must not be empty");
     Listing listing = client.list(source, ListOptions.RECURSIVE);
     Path destination = Path.of(destinationText);
     Path directory =
@@ -61,15 +67,17 @@ final class GetCommand extends ClientCommand {
   private static void downloadFile(
       ListGuardClient client, NamespacePath path, Path local, Transfers.Progress progress)
       throws IOException {
-    // A link, device or pipe, such as /dev/stdout, is written through and not replaced.
-    if (Files.exists(local) && !Files.isRegularFile(local, LinkOption.NOFOLLOW_LINKS)) {
+    // /dev/stdout can be a link to a regular file that the shell has open, so it is not replaced.
+    boolean exists = Files.exists(local);
+    if (exists && (!Files.isRegularFile(local) || DESCRIPTOR_PATH.matcher(local.toString()).matches())) {
       copyFile(client, path, local, progress);
       return;
     }
-    Path temporary = local.resolveSibling(".listguard-" + UUID.randomUUID());
+    Path target = exists ? local.toRealPath() : local;
+    Path temporary = target.resolveSibling(".listguard-" + UUID.randomUUID());
     try {
       copyFile(client, path, temporary, progress);
-      Files.move(temporary, local, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);
     }

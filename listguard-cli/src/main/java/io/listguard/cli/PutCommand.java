@@ -46,6 +46,7 @@ final class PutCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
+    checkArgument(!source.isEmpty(), "LOCAL must not be empty");
     NamespacePath target = NamespacePath.parse(destination);
     Path local = Path.of(source);
     if (source.equals("-")) {

@@ -227,6 +227,30 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void aFailedDownloadKeepsTheTargetOfALink() throws IOException {
+    readOutput("echo new | listguard put - /linked; echo old > linked; ln -s linked link");
+    assertThat(runScript("AWS_SECRET_ACCESS_KEY=wrong listguard get /linked link").status).isEqualTo(1);
+    assertThat(readOutput("cat linked")).isEqualTo("old\n");
+    assertThat(readOutput("listguard get /linked link; readlink link; cat linked"))
+        .isEqualTo("linked\nnew\n");
+    assertThat(readOutput("{ listguard get /linked /dev/stdout; echo end; } >> appended; cat appended"))
+        .isEqualTo("new\nend\n");
+  }
+
+  @Test
+  void anArgumentThatIsNotUtf8NamesNoFile() throws IOException {
+    readOutput("echo x | listguard put - $'/caf\\xef\\xbf\\xbd'");
+    assertFailure("listguard rm $'/caf\\xe9'", 2, "not valid UTF-8");
+    assertThat(readOutput("listguard cat $'/caf\\xef\\xbf\\xbd'")).isEqualTo("x\n");
+  }
+
+  @Test
+  void anEmptyLocalPathIsRefused() throws IOException {
+    assertFailure("mkdir unset; cd unset; listguard put '' /unset", 2, "LOCAL must not be empty");
+    assertFailure("cd unset; listguard get /unset ''", 2, "LOCAL must not be empty");
+  }
+
+  @Test
   void anUnreadableSourceCreatesNoFile() throws IOException {
     assertFailure("listguard put - /unreadable < links", 1, "directory");
     assertFailure("listguard stat /unreadable", 1, "/unreadable");
