@@ -1,5 +1,6 @@
 package io.listguard.cli;
 
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.Backlog;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "await-converged",
-    description = "Wait until the bucket equals the namespace under PATH and no tombstone is left.")
+    description = "Wait until the bucket equals the namespace under PATH.")
 final class AwaitConvergedCommand extends BacklogCommand {
   @Option(
       names = "--timeout",
@@ -20,9 +21,14 @@ final class AwaitConvergedCommand extends BacklogCommand {
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
     Backlog backlog =
-        awaitBacklog(client, output, timeout, polled -> polled.getPendingCount() == 0);
+        awaitBacklog(client, output, timeout, polled -> polled.getPendingCount() == 0 && polled.getNextSearchKey().isEmpty());
     if (!backlog.getConverged()) {
       throw new IOException(path + " cannot converge; problem count: " + backlog.getProblemCount());
     }
+  }
+
+  @Override
+  OverlayRequest.Builder createPollRequest(Backlog previous) {
+    return OverlayRequest.newBuilder().setSearchKey(previous.getNextSearchKey());
   }
 }

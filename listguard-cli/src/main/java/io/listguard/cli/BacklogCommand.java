@@ -27,16 +27,20 @@ abstract class BacklogCommand extends ClientCommand {
   @Parameters(paramLabel = "PATH", description = "The top of a subtree.")
   String path = "";
 
+  /** Returns the options of the request that follows the reply {@code previous}. */
+  abstract OverlayRequest.Builder createPollRequest(Backlog previous);
+
   /** Returns the first backlog that satisfies {@code isDone}, or throws after {@code timeout}. */
   @CanIgnoreReturnValue
   final Backlog awaitBacklog(
       ListGuardClient client, Output output, Duration timeout, Predicate<Backlog> isDone)
       throws IOException {
-    var request = OverlayRequest.newBuilder().setGetBacklog(path).build();
+    Backlog backlog = Backlog.getDefaultInstance();
     var stopwatch = Stopwatch.createStarted();
     String reported = "";
     while (true) {
-      Backlog backlog = client.sendOverlay(request, REQUEST_TIMEOUT).getBacklog();
+      OverlayRequest request = createPollRequest(backlog).setGetBacklog(path).build();
+      backlog = client.sendOverlay(request, REQUEST_TIMEOUT).getBacklog();
       String progress = describeProgress(backlog);
       boolean done = isDone.test(backlog);
       if (done || stopwatch.elapsed().compareTo(timeout) >= 0) {
@@ -70,6 +74,7 @@ abstract class BacklogCommand extends ClientCommand {
     counts.put("problems", backlog.getProblemCount());
     counts.values().removeIf(count -> count == 0);
     return (backlog.getTruncated() ? "Pending, at least: " : "Pending: ")
-        + Joiner.on(", ").withKeyValueSeparator(' ').join(counts);
+        + Joiner.on(", ").withKeyValueSeparator(' ').join(counts)
+        + (backlog.getNextSearchKey().isEmpty() ? "" : " (at '" + backlog.getNextSearchKey() + "')");
   }
 }

@@ -1,5 +1,6 @@
 package io.listguard.cli;
 
+import io.listguard.protocol.wire.Backlog;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.wire.HiddenObject;
@@ -46,5 +47,10 @@ final class ImportCommand extends BacklogCommand {
       System.err.println(
           "The list is incomplete. 'listguard fsck " + path + "' names the hidden objects.");
     }
+  }
+
+  @Override
+  OverlayRequest.Builder createPollRequest(Backlog previous) {
+    return OverlayRequest.newBuilder().setNeedsImportCount(true);
   }
 }

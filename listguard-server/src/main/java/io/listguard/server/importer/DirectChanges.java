@@ -10,6 +10,7 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.queue.PendingSlot;
 import io.listguard.server.bucket.queue.Problems;
@@ -24,6 +25,7 @@ import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.Slot;
@@ -108,7 +110,7 @@ public record DirectChanges(
   public CompletableFuture<Void> checkSuspects(
       DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
     return probe
-        .observeKeys(
+        .observeNames(
             view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
         .thenCompose(
             observation -> {
@@ -118,7 +120,7 @@ public record DirectChanges(
                 ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
                 Slot slot = view.getSlot(suspect.name());
                 if (object == null || matchesEntry(object, slot) || predatesEntry(object, slot)) {
-                  resolveSuspect(view, suspect, object, changes);
+                  resolveSuspect(view, suspect, object, observation, changes);
                 } else {
                   changed.add(suspect);
                   replacements.add(object);
@@ -136,6 +138,7 @@ public record DirectChanges(
                                       view,
                                       suspect,
                                       visible.get(view.prefix() + suspect.name()),
+                                      observation,
                                       changes)));
             });
   }
@@ -144,6 +147,7 @@ public record DirectChanges(
       DirectoryView view,
       PendingSlot suspect,
       @Nullable ObjectSummary object,
+      StoreProbe.Observation observation,
       ChangeBatch changes) {
     Slot slot = view.getSlot(suspect.name());
     boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
@@ -164,8 +168,22 @@ public record DirectChanges(
             suspect.row().delete(transaction);
             view.requireUnchanged(transaction, suspect.name());
             applyChange(transaction, view, suspect.name(), slot, object);
+            if (object == null && observation.contains(view.prefix() + suspect.name() + "/")) {
+              repeatImport(transaction, view);
+            }
           });
     }
+  }
+
+  /** Queues the import that adds the directories whose names the removed files had. */
+  private static void repeatImport(Transaction transaction, DirectoryView view) {
+    ReconcilerKeys.locateImport(Table.IMPORT, view.prefix(), view.timestamp())
+        .put(
+            transaction,
+            ImportTask.newBuilder()
+                .setDirectoryId(view.directory().getId())
+                .setPrefix(view.prefix())
+                .build());
   }
 
   /** Returns whether {@code object} is older than the one that the entry refers to. */

@@ -34,6 +34,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -217,7 +218,8 @@ public record ImportScanner(
       }
       task.setScannedKeyCount(task.getScannedKeyCount() + listing.getKeyCount());
       return (merged ? CompletableFuture.<Void>completedFuture(null) : removeIndexedNames(children))
-          .thenCompose(unused -> merged ? completedFuture(null) : removeReferencedNames(children))
+          .thenCompose(
+              unused -> merged ? completedFuture(null) : removeReferencedNames(children, batch))
           .thenCompose(unused -> removeFilteredNames(children, batch))
           .thenCompose(unused -> merged ? completedFuture(null) : retainEarlierRemovals(children))
           .thenCompose(
@@ -291,6 +293,10 @@ public record ImportScanner(
                       .getOrDefault(key.substring(prefix.length()), Entry.getDefaultInstance())
                       .hasDirectory())
           .forEach(suspects::add);
+      // If the index has the file "x", it is "x/" that is hidden.
+      listing.commonPrefixes().stream()
+          .filter(key -> suspects.contains(prefix + StoreView.getName(prefix, key)))
+          .forEach(suspects::add);
       Stream<String> addedKeys =
           merged
               ? Stream.of()
@@ -342,15 +348,38 @@ public record ImportScanner(
      * An authoritative directory has no tombstones for what an earlier directory left at its path.
      * So a name counts only if the store still shows it after it was found unreferenced.
      */
-    private CompletableFuture<Void> removeReferencedNames(Map<String, Entry> children) {
+    private CompletableFuture<Void> removeReferencedNames(
+        Map<String, Entry> children, Batch batch) {
       return rowFinder
           .findUnreferenced(children.keySet().stream().map(name -> prefix + name).toList())
-          .thenCompose(keys -> probe.observeNames(prefix, keys))
+          .thenCompose(
+              keys ->
+                  requireReferencedNamesHidden(children, Set.copyOf(keys), batch)
+                      .thenCompose(unused -> probe.observeNames(prefix, keys)))
           .thenAccept(
               observation ->
                   children
                       .keySet()
                       .removeIf(name -> observation.findShownForm(prefix + name).isEmpty()));
+    }
+
+    /**
+     * Ends this run with a {@link ConflictException} if a referenced name may also have a direct
+     * write, which can be added only when the earlier directory's objects are gone.
+     */
+    private CompletableFuture<Void> requireReferencedNamesHidden(
+        Map<String, Entry> children, Set<String> unreferencedKeys, Batch batch) {
+      Map<String, Entry> referenced =
+          new LinkedHashMap<>(
+              Maps.filterKeys(children, name -> !unreferencedKeys.contains(prefix + name)));
+      return removeFilteredNames(referenced, batch)
+          .thenRun(
+              () -> {
+                if (!referenced.isEmpty()) {
+                  throw new ConflictException(
+                      "Work of an earlier directory is pending under '" + prefix + "'");
+                }
+              });
     }
 
     /** Replaces a file {@code x} by the directory {@code x/} that a later page would show. */

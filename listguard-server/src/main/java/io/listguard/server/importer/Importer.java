@@ -3,6 +3,7 @@ package io.listguard.server.importer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -60,7 +61,10 @@ public record Importer(
     RetainedTombstones retainedTombstones,
     ImportScanner scanner,
     DirectChanges directChanges) {
-  /** Starts an import of the directory at {@code path}, or joins the one that is under way. */
+  /**
+   * Starts an import of the directory at {@code path}. Only a {@code shallow} one joins an import
+   * that is under way, whose scan may miss the writes since its own request.
+   */
   public CompletableFuture<Void> startImport(NamespacePath path, boolean shallow) {
     return namespace
         .resolve(path)
@@ -74,7 +78,9 @@ public record Importer(
                       .build();
               RowAddress address =
                   ReconcilerKeys.locateImport(
-                      Table.IMPORT, task.getPrefix(), shallow ? 0 : task.getDirectoryId());
+                      Table.IMPORT,
+                      task.getPrefix(),
+                      shallow ? 0 : scheduler.getRandom().nextLong());
               return rowFinder
                   .findRows(List.of(address), Function.identity())
                   .thenCompose(
@@ -254,6 +260,12 @@ public record Importer(
         .thenCompose(
             locked ->
                 locked
+                    ? completedFuture(true)
+                    : new TombstoneCheck(rowFinder, views, scanner.probe(), scanner.filter())
+                        .blocksImport(view, task.getRequestEpochSecond()))
+        .thenCompose(
+            blocked ->
+                blocked
                     ? completedFuture(Optional.<StoredRow>empty())
                     : scanner.continueScan(
                         row,
@@ -313,10 +325,20 @@ public record Importer(
                             named.getSlot().getEntry().getDirectory())
                         : StoreRecords.NO_CUTOFF)
                 .build();
+        // The imports of different requests must not replace each other's rows.
+        long discriminator =
+            table == Table.IMPORT
+                ? Hashing.murmur3_128()
+                    .newHasher()
+                    .putLong(childId)
+                    .putLong(parent.getRequestEpochSecond())
+                    .hash()
+                    .asLong()
+                : childId;
         changes.add(
             row,
             transaction ->
-                ReconcilerKeys.locateImport(table, child.getPrefix(), childId)
+                ReconcilerKeys.locateImport(table, child.getPrefix(), discriminator)
                     .put(transaction, child));
       }
     }

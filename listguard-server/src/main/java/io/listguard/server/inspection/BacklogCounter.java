@@ -61,13 +61,18 @@ public record BacklogCounter(
     }
   }
 
-  public CompletableFuture<Backlog> readBacklog(NamespacePath path) {
-    CompletableFuture<Backlog> result = new BacklogCount(path).run();
+  /**
+   * With {@code needsImportCount}, an import count of 0 is exact although other work is pending.
+   */
+  public CompletableFuture<Backlog> readBacklog(NamespacePath path, boolean needsImportCount) {
+    CompletableFuture<Backlog> result = new BacklogCount(path, needsImportCount).run();
     for (int i = 0; i < CONFIRMING_COUNTS; i++) {
       result =
           result.thenCompose(
               counted ->
-                  counted.getConverged() ? new BacklogCount(path).run() : completedFuture(counted));
+                  (needsImportCount ? counted.getImportCount() : counted.getPendingCount()) == 0
+                      ? new BacklogCount(path, needsImportCount).run()
+                      : completedFuture(counted));
     }
     return result;
   }
@@ -76,12 +81,14 @@ public record BacklogCounter(
   private final class BacklogCount {
     private final NamespacePath path;
     private final String prefix;
+    private final boolean needsImportCount;
     private final BacklogBuilder backlog = new BacklogBuilder();
     private final ConcurrencyLimiter limiter;
     private final Map<Long, CompletableFuture<Optional<String>>> directoryPrefixes =
         new ConcurrentHashMap<>();
 
-    private BacklogCount(NamespacePath path) {
+    private BacklogCount(NamespacePath path, boolean needsImportCount) {
+      this.needsImportCount = needsImportCount;
       this.path = path;
       this.prefix = path.toPrefix();
       this.limiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_LOOKUPS);
@@ -114,8 +121,7 @@ public record BacklogCounter(
               Futures.runAll(page, row -> countItems(queue, row, itemCount))
                   .thenApply(
                       unused -> {
-                        if (itemCount.get() >= MAX_EXAMINED_ITEMS
-                            && backlog.build().getPendingCount() > 0) {
+                        if (itemCount.get() >= MAX_EXAMINED_ITEMS && canTruncate(queue)) {
                           backlog.markTruncated();
                           return false;
                         }
@@ -131,6 +137,14 @@ public record BacklogCounter(
                   .scanRows(
                       List.of(partition), startKeys.remove(), table.buildPrefixEnd(), countPage)
                   .thenApply(unused -> !startKeys.isEmpty()));
+    }
+
+    /** The second checks of an import are slot tasks. */
+    private boolean canTruncate(WorkQueue queue) {
+      Backlog counted = backlog.build();
+      return needsImportCount && queue == WorkQueue.SLOT_TASKS
+          ? counted.getImportCount() > 0
+          : counted.getPendingCount() > 0;
     }
 
     /** Returns the end of the largest subtree that holds {@code row} and cannot affect the path. */

@@ -90,7 +90,11 @@ public final class Fsck {
   private Map<Finding, Boolean> confirmFindings(
       String path, Map<CheckRequest, CheckResult> suspectPages, boolean repair) throws IOException {
     Duration delay =
-        Duration.ofMillis(suspectPages.values().iterator().next().getRecheckDelayMillis());
+        Duration.ofMillis(
+            suspectPages.values().stream()
+                .mapToLong(CheckResult::getRecheckDelayMillis)
+                .max()
+                .orElseThrow());
     progress.accept(
         "Checking "
             + suspectPages.size()

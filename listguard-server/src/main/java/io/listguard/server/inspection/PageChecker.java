@@ -228,24 +228,40 @@ public record PageChecker(
           files.stream().filter(file -> !getObjectKey(file).isEmpty()).toList();
       return probe
           .observeKeys(prefix, Lists.transform(stored, PageCheck::getObjectKey))
-          .thenAccept(
-              observation ->
-                  stored.forEach(
-                      file -> checkObject(file, observation.objects().get(getObjectKey(file)))));
+          .thenCompose(
+              observation -> {
+                Function<NamedSlot, @Nullable ObjectSummary> getObject =
+                    file -> observation.objects().get(getObjectKey(file));
+                List<NamedSlot> changed =
+                    stored.stream()
+                        .filter(
+                            file ->
+                                !DirectChanges.matchesEntry(getObject.apply(file), file.getSlot()))
+                        .toList();
+                return new PendingCopyFinder(rowFinder, probe)
+                    .findCopiedNames(view, changed)
+                    .thenAccept(
+                        copiedNames ->
+                            changed.stream()
+                                .filter(file -> !copiedNames.contains(file.getName()))
+                                .forEach(file -> reportChangedObject(file, getObject.apply(file))));
+              });
     }
 
-    private void checkObject(NamedSlot file, @Nullable ObjectSummary object) {
-      if (!DirectChanges.matchesEntry(object, file.getSlot())) {
-        addFinding(
-            object == null ? Finding.Kind.MISSING_OBJECT : Finding.Kind.REPLACED_OBJECT,
-            file,
-            StagingKeys.isNaturalKey(getObjectKey(file))
-                    && (object == null || !DirectChanges.predatesEntry(object, file.getSlot()))
-                ? transaction ->
-                    directChanges.applyChange(
-                        transaction, view, file.getName(), file.getSlot(), object)
-                : null);
+    private synchronized void reportChangedObject(NamedSlot file, @Nullable ObjectSummary object) {
+      if (!getObjectKey(file).equals(getNaturalKey(file))) {
+        // A copy can read the replaced source for one lag bound, and is listed within another.
+        result.setRecheckDelayMillis(config.getVisibilityDelay().multipliedBy(2).toMillis());
       }
+      addFinding(
+          object == null ? Finding.Kind.MISSING_OBJECT : Finding.Kind.REPLACED_OBJECT,
+          file,
+          StagingKeys.isNaturalKey(getObjectKey(file))
+                  && (object == null || !DirectChanges.predatesEntry(object, file.getSlot()))
+              ? transaction ->
+                  directChanges.applyChange(
+                      transaction, view, file.getName(), file.getSlot(), object)
+              : null);
     }
 
     private CompletableFuture<Void> checkStorePage() {
@@ -272,6 +288,7 @@ public record PageChecker(
       Set<String> objectKeys = new HashSet<>(Lists.transform(page.objects(), ObjectSummary::key));
       Map<String, NamedSlot> hidden = new LinkedHashMap<>();
       Map<String, NamedSlot> shadowed = new LinkedHashMap<>();
+      List<String> prefixesOfFiles = new ArrayList<>();
       for (NamedSlot named : slots) {
         String key = view.getHiddenPrefix() + named.getName();
         boolean storeDecides = view.merged() && named.getSlot().getVersion() == 0;
@@ -286,6 +303,9 @@ public record PageChecker(
           shadowed.put(key, named);
         } else if (!shown.hasDirectory() && !shown.hasFile()) {
           hidden.put(key, named);
+        } else if (shown.hasFile()
+            && requireNonNull(children.get(named.getName())).hasDirectory()) {
+          prefixesOfFiles.add(key + "/");
         }
       }
       return rowFinder
@@ -295,7 +315,9 @@ public record PageChecker(
                   locked
                       ? completedFuture(null)
                       : removeEmptyPrefixes(hidden.keySet(), objectKeys)
-                          .thenCompose(unused -> reportUnowned(hidden, shadowed)));
+                          .thenCompose(unused -> reportUnowned(hidden, shadowed))
+                          .thenCompose(
+                              unused -> storeKeys.addFindings(completedFuture(prefixesOfFiles))));
     }
 
     /**

@@ -102,7 +102,7 @@ record StoreKeyCheck(
                     visible.streamKeys().collect(Collectors.toSet())));
   }
 
-  private CompletableFuture<Void> addFindings(CompletableFuture<Iterable<String>> suspects) {
+  CompletableFuture<Void> addFindings(CompletableFuture<Iterable<String>> suspects) {
     return suspects
         .thenCompose(keys -> finder.expandInvalidPrefixes(ImmutableSet.copyOf(keys)))
         .thenCompose(keys -> finder.findHidden(keys, key -> true))

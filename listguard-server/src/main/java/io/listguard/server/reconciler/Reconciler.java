@@ -40,6 +40,7 @@ import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.inspection.BacklogCounter;
 import io.listguard.server.inspection.BacklogSampler;
+import io.listguard.server.inspection.DisplacedObjectFinder;
 import io.listguard.server.inspection.Explainer;
 import io.listguard.server.inspection.PageChecker;
 import io.listguard.server.namespace.NamespaceService;
@@ -398,7 +399,8 @@ public final class Reconciler implements AutoCloseable {
               .thenCompose(
                   unused -> leases.grantLease(request.getUploadLease().getLeaseId(), principal))
               .thenApply(response::setUploadLease);
-      case GET_BACKLOG -> readBacklog(request.getGetBacklog()).thenApply(response::setBacklog);
+      case GET_BACKLOG ->
+          readBacklog(request.getGetBacklog(), request).thenApply(response::setBacklog);
       case EXPLAIN ->
           explainer
               .explainPath(NamespacePath.parse(request.getExplain()), request.getIndexOnly())
@@ -406,7 +408,7 @@ public final class Reconciler implements AutoCloseable {
       case START_IMPORT ->
           importer
               .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
-              .thenCompose(unused -> readBacklog(request.getStartImport()))
+              .thenCompose(unused -> readBacklog(request.getStartImport(), request))
               .thenApply(response::setBacklog);
       case GET_HIDDEN_OBJECTS ->
           hiddenObjects
@@ -428,9 +430,20 @@ public final class Reconciler implements AutoCloseable {
     return new UnlistedDeleter(namespace, retainedTombstones, clock);
   }
 
-  private CompletableFuture<Backlog> readBacklog(String path) {
+  private CompletableFuture<Backlog> readBacklog(String pathText, OverlayRequest request) {
+    NamespacePath path = NamespacePath.parse(pathText);
     return checkBucketOwnership()
-        .thenCompose(unused -> backlogCounter.readBacklog(NamespacePath.parse(path)));
+        .thenCompose(unused -> backlogCounter.readBacklog(path, request.getNeedsImportCount()))
+        .thenCompose(
+            backlog ->
+                request.hasSearchKey()
+                    ? new DisplacedObjectFinder(
+                            namespace.getPaths(),
+                            rowFinder,
+                            views,
+                            DisplacedObjectFinder.MAX_KEYS_PER_SEARCH)
+                        .completeBacklog(backlog, path, request.getSearchKey())
+                    : CompletableFuture.completedFuture(backlog));
   }
 
   @Override

@@ -4,18 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.ReleasedObject;
+import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.inspection.DisplacedObjectFinder;
+import io.listguard.server.testing.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogCountTest {
   private static final Claim CLAIM = Claim.newBuilder().setDueTimestamp(Long.MAX_VALUE).build();
@@ -75,5 +87,78 @@ class BacklogCountTest {
           keys.forEach(key -> transaction.putRow(0, key.build(), value.toByteString()));
           return transaction.commit();
         });
+  }
+
+  /** Polls as {@code await-converged} does, and returns the bucket's keys under {@code /t}. */
+  private List<String> awaitConvergenceOfTable() {
+    Backlog backlog = Backlog.getDefaultInstance();
+    for (int i = 0; !backlog.getConverged(); i++) {
+      assertThat(i).as("seconds until convergence: %s", backlog).isLessThan(600);
+      fixture.world.runFor(Duration.ofSeconds(1));
+      var request = OverlayRequest.newBuilder().setSearchKey(backlog.getNextSearchKey());
+      backlog = fixture.sendOverlay(request.setGetBacklog("/t")).getBacklog();
+    }
+    return fixture.bucket.getContents().keySet().stream()
+        .filter(key -> key.startsWith("t"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "t/old", "t/a/b/old", "t/empty/", "t/empty_$folder$"})
+  void convergenceWaitsForObjectsThatWereRenamedAway(String oldKey) {
+    fixture.bucket.putObject(oldKey, "");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(awaitConvergenceOfTable()).containsExactly(oldKey);
+    fixture.renamePath("/t", "/archive");
+    fixture.renamePath("/archive", "/_tmp.archive");
+    fixture.createDirectory("/t");
+    fixture.putFile("/t/new", "new");
+
+    assertThat(awaitConvergenceOfTable()).containsExactly("t/new");
+  }
+
+  @Test
+  void searchForDisplacedObjectsContinuesAtItsKey() {
+    IntStream.range(1000, 4000).forEach(number -> fixture.bucket.putObject("t/" + number, ""));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.renamePath("/t/3999", "/_tmp.moved");
+
+    Backlog backlog = searchTable("");
+    assertThat(backlog.getPendingCount()).isZero();
+    assertThat(backlog.getConverged()).isFalse();
+    backlog = searchTable(backlog.getNextSearchKey());
+    assertThat(backlog.getPendingCount()).isEqualTo(1);
+    assertThat(backlog.getNextSearchKey()).isEqualTo("t/3999");
+  }
+
+  private Backlog searchTable(String startKey) {
+    return fixture.awaitCall(
+        node -> {
+          var rows =
+              new RowFinder(
+                  fixture.world,
+                  node.namespace().getIndex(),
+                  new ReconcilerKeys(SimulatedCluster.PARTITION_COUNT));
+          var views = new DirectoryViewReader(fixture.world, node.namespace());
+          return new DisplacedObjectFinder(node.namespace().getPaths(), rows, views, 1)
+              .completeBacklog(
+                  Backlog.newBuilder().setConverged(true).build(),
+                  NamespacePath.parse("/t"),
+                  startKey);
+        });
+  }
+
+  @Test
+  void findsTheSecondCheckOfAnImportBehindOtherTasks() {
+    Function<String, KeyBuilder> getKey =
+        name -> Table.SLOT_TASK.newKey().add(0).add(DirectoryIds.ROOT).add(name);
+    SlotTask task = SlotTask.newBuilder().setDueTimestamp(Long.MAX_VALUE).build();
+    putRows(createKeys("a").stream().map(getKey).toList(), task);
+    putRows(List.of(getKey.apply("z")), task.toBuilder().setSuspectVersion(1).build());
+
+    var request = OverlayRequest.newBuilder().setGetBacklog("/").setNeedsImportCount(true);
+    assertThat(fixture.sendOverlay(request).getBacklog().getImportCount()).isEqualTo(1);
   }
 }

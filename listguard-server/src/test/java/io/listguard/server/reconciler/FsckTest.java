@@ -10,10 +10,14 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FsckTest {
   private final ReconcilerFixture fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
@@ -97,5 +101,41 @@ class FsckTest {
 
     assertThat(runFsck(true))
         .containsExactlyInAnyOrder("KEY_TOO_LONG " + name + name, "MISSING_OBJECT " + name + name);
+  }
+
+  @Test
+  void objectsUnderTheNameOfAFileAreReported() {
+    fixture.createDirectory("/d");
+    fixture.putFile("/d/x", "file");
+    fixture.assertConvergesTo(Map.of("d/x", "file"));
+    fixture.bucket.putObject("d/x/y", "direct");
+    fixture.world.runFor(ReconcilerFixture.LAG);
+
+    assertThat(runFsck(false)).containsExactly("UNINDEXED_OBJECT /d/x/");
+  }
+
+  /** With {@code blocked}, another producer's object sends the copy to a staging key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairKeepsARenamedFileWhoseCopyExists(boolean blocked) {
+    fixture.createDirectory("/table");
+    fixture.putFile("/incoming", "first");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    if (blocked) {
+      fixture.bucket.putObject("table/batch", "foreign");
+    }
+    fixture.renamePath("/incoming", "/table/batch");
+    while (Collections.frequency(fixture.bucket.getContents().values(), "first") < 2) {
+      fixture.world.runFor(Duration.ofMillis(20));
+    }
+    fixture
+        .bucket
+        .getControl()
+        .configure(Map.of("simulator.list-lag", "0s", "simulator.overwrite-lag", "0s"));
+    fixture.bucket.putObject("incoming", "second");
+
+    assertThat(runFsck(true)).noneMatch(finding -> finding.endsWith("repaired"));
+    fixture.awaitIdle("/");
+    assertThat(fixture.readFile("/table/batch")).isEqualTo("first");
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.s3api.S3Operation;
+import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,5 +134,68 @@ class ImportTest {
     assertThat(fixture.explainPath("/d/sub").getIndexState())
         .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
     assertListsContents(fixture);
+  }
+
+  private ReconcilerFixture startClusterWithWorstCaseLag() {
+    // The long grace keeps tombstones and released objects past the scan of an import.
+    var fixture =
+        new ReconcilerFixture(
+            1,
+            SPLIT_THRESHOLD,
+            Map.of("reconciler.delete-grace-percent", "2000"),
+            bucket -> contents.forEach(bucket::putObject));
+    fixture.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    fixture.world.runFor(LAG.multipliedBy(3));
+    return fixture;
+  }
+
+  private static void runImport(ReconcilerFixture fixture, String path) {
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport(path));
+    for (int i = 0; fixture.getBacklog(path).getImportCount() > 0; i++) {
+      assertThat(i).as("seconds until the import ends").isLessThan(600);
+      fixture.world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/t,/t", "/t,/t/day", "/t/day,/t"})
+  void importSeesAWriteThatFollowsAPendingImport(String firstPath, String secondPath) {
+    contents.put("t/day/old", "old");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport(firstPath));
+    fixture.world.runFor(LAG.plusSeconds(1));
+    fixture.bucket.putObject("t/day/new", "new");
+    runImport(fixture, secondPath);
+
+    assertThat(fixture.listKeys()).containsExactly("t/", "t/day/", "t/day/new", "t/day/old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/t/day,t/day/new", "/t/day,t/day/old", "/t/day/old,t/day/old", "/t,t/day/new"})
+  void importSeesAWriteThatFollowsAPendingDelete(String deletedPath, String key) {
+    contents.put("t/day/old", "old");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    fixture.deletePath(deletedPath);
+    if (deletedPath.equals("/t")) {
+      fixture.createDirectory("/t");
+    }
+    fixture.world.runFor(LAG);
+    fixture.bucket.putObject(key, "new");
+    runImport(fixture, "/t");
+
+    assertThat(fixture.listKeys()).containsExactly("t/", "t/day/", key);
+    fixture.assertConvergesTo(Map.of(key, "new"));
+  }
+
+  @Test
+  void oneImportReplacesAFileByADirectory() {
+    contents.put("t/k", "file");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    runImport(fixture, "/t");
+    fixture.bucket.deleteObject("t/k");
+    fixture.bucket.putObject("t/k/f", "nested");
+    runImport(fixture, "/t");
+
+    assertThat(fixture.listKeys()).containsExactly("t/", "t/k/", "t/k/f");
   }
 }

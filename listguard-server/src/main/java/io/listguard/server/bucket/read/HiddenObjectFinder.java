@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -76,6 +77,7 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
     private final String prefix;
     private final Predicate<String> isSuspect;
     private final Map<String, Finding.Kind> kinds = new ConcurrentSkipListMap<>();
+    private final Set<String> prefixesOfFiles = new ConcurrentSkipListSet<>();
 
     Siblings(String prefix, Predicate<String> isSuspect) {
       this.prefix = prefix;
@@ -93,6 +95,7 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
                   .takeTimestamp()
                   .thenCompose(timestamp -> classifyKeys(validKeys, timestamp)))
           .thenCompose(unused -> removeReferenced())
+          .thenCompose(unused -> Futures.runAll(prefixesOfFiles, this::classifyPrefixOfFile))
           .thenCompose(
               unused -> {
                 requireNonNull(byValidity.get(false))
@@ -201,7 +204,20 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
     private void classifyShown(String key, Entry entry) {
       if (entry.hasDirectory() && key.equals(prefix + StoreView.getName(prefix, key))) {
         kinds.put(key, Finding.Kind.SHADOWED_OBJECT);
+      } else if (entry.hasFile() && key.endsWith("/")) {
+        prefixesOfFiles.add(key);
       }
+    }
+
+    /** The objects under the name of a file may still belong to a directory that had the name. */
+    private CompletableFuture<Void> classifyPrefixOfFile(String key) {
+      return rows.isReferencedUnder(key)
+          .thenAccept(
+              referenced -> {
+                if (!referenced) {
+                  kinds.put(key, Finding.Kind.UNINDEXED_OBJECT);
+                }
+              });
     }
 
     /** An owned or locked object belongs to a renamed file, or is about to be deleted. */

@@ -253,14 +253,7 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
     List<String> prefixes = keys.stream().map(key -> key + "/").sorted(Rows::compareText).toList();
     Set<String> referenced = ConcurrentHashMap.newKeySet();
     Consumer<Map<String, StoredRow>> collect = found -> referenced.addAll(found.keySet());
-    return findUnder(Table.PREFIX_LOCK, ReconcilerKeys.GLOBAL_PARTITION, prefixes)
-        .thenAccept(collect)
-        .thenCompose(
-            unused ->
-                Futures.runAll(
-                    rowKeys.getPartitions(),
-                    partition ->
-                        findUnder(Table.OWNED_OBJECT, partition, prefixes).thenAccept(collect)))
+    return findReferencesUnder(prefixes, collect)
         .thenCompose(
             unused ->
                 findOwned(
@@ -274,6 +267,31 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
                     .filter(
                         key -> Collections.disjoint(referenced, ReconcilerKeys.getKeyForms(key)))
                     .toList());
+  }
+
+  /** Returns whether a prefix lock overlaps {@code prefix}, or an object under it is owned. */
+  public CompletableFuture<Boolean> isReferencedUnder(String prefix) {
+    Set<String> referenced = ConcurrentHashMap.newKeySet();
+    return isPrefixLocked(prefix)
+        .thenCompose(
+            locked ->
+                locked
+                    ? completedFuture(true)
+                    : findReferencesUnder(
+                            List.of(prefix), found -> referenced.addAll(found.keySet()))
+                        .thenApply(unused -> !referenced.isEmpty()));
+  }
+
+  private CompletableFuture<Void> findReferencesUnder(
+      List<String> prefixes, Consumer<Map<String, StoredRow>> collect) {
+    return findUnder(Table.PREFIX_LOCK, ReconcilerKeys.GLOBAL_PARTITION, prefixes)
+        .thenAccept(collect)
+        .thenCompose(
+            unused ->
+                Futures.runAll(
+                    rowKeys.getPartitions(),
+                    partition ->
+                        findUnder(Table.OWNED_OBJECT, partition, prefixes).thenAccept(collect)));
   }
 
   /** Finds a row under each of the sorted {@code prefixes}, with one query if there is none. */
