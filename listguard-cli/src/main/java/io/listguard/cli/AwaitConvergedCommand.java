@@ -1,8 +1,8 @@
 package io.listguard.cli;
 
-import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.OverlayRequest;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -21,7 +21,11 @@ final class AwaitConvergedCommand extends BacklogCommand {
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
     Backlog backlog =
-        awaitBacklog(client, output, timeout, polled -> polled.getPendingCount() == 0 && polled.getNextSearchKey().isEmpty());
+        awaitBacklog(
+            client,
+            output,
+            timeout,
+            polled -> polled.getPendingCount() == 0 && polled.getNextSearchKey().isEmpty());
     if (!backlog.getConverged()) {
       throw new IOException(path + " cannot converge; problem count: " + backlog.getProblemCount());
     }

@@ -75,6 +75,8 @@ abstract class BacklogCommand extends ClientCommand {
     counts.values().removeIf(count -> count == 0);
     return (backlog.getTruncated() ? "Pending, at least: " : "Pending: ")
         + Joiner.on(", ").withKeyValueSeparator(' ').join(counts)
-        + (backlog.getNextSearchKey().isEmpty() ? "" : " (at '" + backlog.getNextSearchKey() + "')");
+        + (backlog.getNextSearchKey().isEmpty()
+            ? ""
+            : " (at '" + backlog.getNextSearchKey() + "')");
   }
 }

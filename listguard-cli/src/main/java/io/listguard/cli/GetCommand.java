@@ -1,7 +1,7 @@
 package io.listguard.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.regex.Pattern;
+
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
@@ -11,10 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -69,7 +69,8 @@ final class GetCommand extends ClientCommand {
       throws IOException {
     // /dev/stdout can be a link to a regular file that the shell has open, so it is not replaced.
     boolean exists = Files.exists(local);
-    if (exists && (!Files.isRegularFile(local) || DESCRIPTOR_PATH.matcher(local.toString()).matches())) {
+    if (exists
+        && (!Files.isRegularFile(local) || DESCRIPTOR_PATH.matcher(local.toString()).matches())) {
       copyFile(client, path, local, progress);
       return;
     }

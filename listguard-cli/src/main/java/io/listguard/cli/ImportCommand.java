@@ -1,8 +1,8 @@
 package io.listguard.cli;
 
-import io.listguard.protocol.wire.Backlog;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ValueType;
+import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.HiddenObjects;
 import io.listguard.protocol.wire.OverlayRequest;

@@ -229,11 +229,14 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   @Test
   void aFailedDownloadKeepsTheTargetOfALink() throws IOException {
     readOutput("echo new | listguard put - /linked; echo old > linked; ln -s linked link");
-    assertThat(runScript("AWS_SECRET_ACCESS_KEY=wrong listguard get /linked link").status).isEqualTo(1);
+    assertThat(runScript("AWS_SECRET_ACCESS_KEY=wrong listguard get /linked link").status)
+        .isEqualTo(1);
     assertThat(readOutput("cat linked")).isEqualTo("old\n");
     assertThat(readOutput("listguard get /linked link; readlink link; cat linked"))
         .isEqualTo("linked\nnew\n");
-    assertThat(readOutput("{ listguard get /linked /dev/stdout; echo end; } >> appended; cat appended"))
+    assertThat(
+            readOutput(
+                "{ listguard get /linked /dev/stdout; echo end; } >> appended; cat appended"))
         .isEqualTo("new\nend\n");
   }
 

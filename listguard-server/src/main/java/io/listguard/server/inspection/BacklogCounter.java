@@ -142,7 +142,7 @@ public record BacklogCounter(
     /** The second checks of an import are slot tasks. */
     private boolean canTruncate(WorkQueue queue) {
       Backlog counted = backlog.build();
-      return needsImportCount && queue == WorkQueue.SLOT_TASKS
+      return (needsImportCount && queue == WorkQueue.SLOT_TASKS)
           ? counted.getImportCount() > 0
           : counted.getPendingCount() > 0;
     }
