@@ -28,11 +28,11 @@ public final class GatewayClient {
     }
     MutationGuard guard = guards.get();
     MutationRequest.Builder mutation = request.getMutationBuilder().setGuard(guard);
-    if (guard.getUnconditional() && mutation.hasCreateFile()) {
+    if (mutation.hasCreateFile()) {
       mutation
           .getCreateFileBuilder()
           .getFileBuilder()
-          .setArrivalTimestamp(guard.getUnchangedSince());
+          .setArrivalTimestamp(guard.getArrivalTimestamp());
     }
   }
 
@@ -53,6 +53,12 @@ public final class GatewayClient {
         .thenApply(
             response ->
                 Optional.of(response.getAppliedEtag()).filter(unused -> response.hasAppliedEtag()));
+  }
+
+  /** Fails as a mutation with {@code guard} would, or returns a later {@code unchanged_since}. */
+  public CompletableFuture<Long> checkGuard(MutationGuard guard) {
+    return sendRequest(GatewayRequest.newBuilder().setCheckGuard(guard))
+        .thenApply(GatewayResponse::getCheckedTimestamp);
   }
 
   /** Shows earlier guards a put or delete of {@code path} that may have changed no entry. */

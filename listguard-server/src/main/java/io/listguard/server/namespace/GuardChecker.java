@@ -42,7 +42,7 @@ public final class GuardChecker {
     ANCESTOR_MOVED
   }
 
-  private final NamespaceService namespace;
+  private final PathResolver paths;
   private final Index index;
   private final MutationGuard guard;
   private final long since;
@@ -50,11 +50,26 @@ public final class GuardChecker {
   private final Map<SlotKey, Slot> currentSlots = new ConcurrentHashMap<>();
 
   GuardChecker(NamespaceService namespace, MutationGuard guard, long timestamp) {
-    this.namespace = namespace;
-    this.index = namespace.getIndex();
+    this(namespace.getIndex(), namespace.getPaths(), guard, timestamp);
+  }
+
+  private GuardChecker(Index index, PathResolver paths, MutationGuard guard, long timestamp) {
+    this.index = index;
+    this.paths = paths;
     this.guard = guard;
     this.since = guard.getUnchangedSince();
     this.timestamp = timestamp;
+  }
+
+  /** Fails unless {@code guard} holds at a new timestamp, which it returns. */
+  public static CompletableFuture<Long> checkGuard(Index index, MutationGuard guard) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                new GuardChecker(index, new PathResolver(index), guard, timestamp)
+                    .checkHistory()
+                    .thenApply(unused -> timestamp));
   }
 
   /** Makes each guard with an earlier timestamp fail if its mutation would undo {@code change}. */
@@ -80,6 +95,19 @@ public final class GuardChecker {
    */
   CompletableFuture<Void> checkMutation(
       Transaction transaction, List<Position> targets, String etag) {
+    return checkHistory()
+        .thenRun(
+            () -> {
+              targets.forEach(target -> requireCurrentSlot(transaction, target.toSlotKey()));
+              long token = guard.getRetryToken();
+              if (token != 0 && getPaths().anyMatch(targets.get(0).toPath().toString()::equals)) {
+                new RetryTokens(index).recordToken(transaction, token, etag, timestamp);
+              }
+            });
+  }
+
+  /** Fails unless the guard holds at this checker's timestamp. */
+  private CompletableFuture<Void> checkHistory() {
     if (since <= 0 || since > timestamp) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT, "unchanged_since " + since + " has not been issued");
@@ -97,10 +125,6 @@ public final class GuardChecker {
             change -> {
               if (change != Change.NONE) {
                 throw createRefusal(change);
-              }
-              targets.forEach(target -> requireCurrentSlot(transaction, target.toSlotKey()));
-              if (token != 0 && getPaths().anyMatch(targets.get(0).toPath().toString()::equals)) {
-                tokens.recordToken(transaction, token, etag, timestamp);
               }
             });
   }
@@ -143,8 +167,7 @@ public final class GuardChecker {
             .getSlotHistory(getLogSlot(path, !removed), since, timestamp)
             .thenApply(history -> history.size() > 1 ? Change.PATH_CHANGED : Change.NONE);
     CompletableFuture<Change> written =
-        namespace
-            .getPaths()
+        paths
             .locate(path.getParent(), since)
             .thenCompose(
                 parent ->
@@ -244,9 +267,9 @@ public final class GuardChecker {
 
   private Change classifyTargetWrite(Slot before, Slot after, boolean removed) {
     long otherArrival = after.getEntry().getFile().getArrivalTimestamp();
-    if (guard.getUnconditional() && otherArrival != 0) {
+    if (guard.getArrivalTimestamp() != 0 && otherArrival != 0) {
       // The other put read nothing, so this mutation can be ordered on either side of it.
-      return otherArrival > since ? Change.SUPERSEDED : Change.NONE;
+      return otherArrival > guard.getArrivalTimestamp() ? Change.SUPERSEDED : Change.NONE;
     }
     boolean undone;
     if (removed) {

@@ -25,6 +25,9 @@ public record GatewayService(Index index, LeaseService leases) {
                       timestamp ->
                           new RetryTokens(index).findEtag(request.getFindRetryToken(), timestamp))
                   .thenAccept(etag -> etag.ifPresent(response::setAppliedEtag));
+          case CHECK_GUARD ->
+              GuardChecker.checkGuard(index, request.getCheckGuard())
+                  .thenAccept(response::setCheckedTimestamp);
           case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());
           case CHECK_STAGING_KEY ->
               leases.checkUnboundKey(request.getCheckStagingKey(), principal, /* revoke= */ false);

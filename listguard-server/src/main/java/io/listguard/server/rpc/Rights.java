@@ -41,7 +41,9 @@ public final class Rights {
 
   private static boolean hasNoPath(Request request) {
     return request.getOverlay().hasUploadLease()
-        || (request.hasGateway() && !request.getGateway().hasRecordChange());
+        || (request.hasGateway()
+            && !request.getGateway().hasRecordChange()
+            && !request.getGateway().hasCheckGuard());
   }
 
   /**
@@ -100,7 +102,10 @@ public final class Rights {
               getTargets(request.getMutation()).map(Target::getPath),
               getPaths(request.getMutation().getGuard()));
       case GATEWAY ->
-          Stream.of(hasNoPath(request) ? "/" : request.getGateway().getRecordChange().getPath());
+          request.getGateway().hasCheckGuard()
+              ? getPaths(request.getGateway().getCheckGuard())
+              : Stream.of(
+                  hasNoPath(request) ? "/" : request.getGateway().getRecordChange().getPath());
       case OVERLAY ->
           Stream.of(
               switch (request.getOverlay().getBodyCase()) {

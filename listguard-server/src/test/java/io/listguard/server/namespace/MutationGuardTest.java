@@ -112,7 +112,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   void unconditionalPutsAreOrderedByArrival() {
     commitFile(FILE, FileEntry.newBuilder().setArrivalTimestamp(guard.getUnchangedSince() - 1));
     assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
-    guard.setUnconditional(true);
+    guard.setArrivalTimestamp(guard.getUnchangedSince());
     putGuarded();
 
     renewGuard();
@@ -122,7 +122,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
 
   @Test
   void renamedFileSupersedesNoPut() {
-    guard.setUnconditional(true);
+    guard.setArrivalTimestamp(guard.getUnchangedSince());
     commitFile("/other", FileEntry.newBuilder().setArrivalTimestamp(guard.getUnchangedSince() + 1));
     renamePath("/other", FILE);
     assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
