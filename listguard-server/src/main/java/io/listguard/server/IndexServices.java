@@ -7,6 +7,7 @@ import io.listguard.objectstore.RetryingObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
@@ -173,7 +174,7 @@ public final class IndexServices implements AutoCloseable {
                           namespace.mutate(
                               request.getMutation(),
                               principal.getTokenId(),
-                              request.hasS3Client(),
+                              mayBeFromGateway(principal, request),
                               AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
@@ -188,7 +189,10 @@ public final class IndexServices implements AutoCloseable {
                   });
       case OVERLAY ->
           toReply(
-              reconciler.handleRequest(request.getOverlay(), principal.getTokenId()),
+              reconciler.handleRequest(
+                  request.getOverlay(),
+                  principal.getTokenId(),
+                  mayBeFromGateway(principal, request)),
               Response.Builder::setOverlay);
       case GATEWAY ->
           toReply(
@@ -198,6 +202,16 @@ public final class IndexServices implements AutoCloseable {
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());
     };
+  }
+
+  /**
+   * A gateway of wire version 2 does not identify itself. Its deletes have an {@code
+   * expected_kind}, and those of Hadoop and the CLI have none.
+   */
+  private static boolean mayBeFromGateway(Principal principal, Request request) {
+    return request.hasS3Client()
+        || (principal.getWireVersion() == 2
+            && request.getMutation().getDelete().getExpectedKind() != Delete.Kind.ANY);
   }
 
   private CompletableFuture<RpcMessage<Response>> resolveDirectory(ResolveRequest request) {

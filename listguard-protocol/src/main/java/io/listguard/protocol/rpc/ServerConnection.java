@@ -146,6 +146,7 @@ final class ServerConnection extends FrameReader {
       principal =
           server.authenticator().authenticate(handshake.getToken()).toBuilder()
               .setClientAddress(EventLoops.getRemoteHost(socket))
+              .setWireVersion(wireVersion)
               .build();
       limited = !principal.getIndexNode();
       handshakeTimeout.cancel(false);

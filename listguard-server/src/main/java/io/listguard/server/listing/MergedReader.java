@@ -221,6 +221,7 @@ final class MergedReader {
       return namespace
           .getStoreView()
           .forDirectory(location.boundary().parent())
+          .withSnapshot(timestamp)
           .lookUp(location.key())
           .thenApply(
               found ->
@@ -313,7 +314,7 @@ final class MergedReader {
         return CompletableFuture.completedFuture(null);
       }
       storeListed = true;
-      StoreView store = namespace.getStoreView().forDirectory(directory);
+      StoreView store = namespace.getStoreView().forDirectory(directory).withSnapshot(timestamp);
       Consumer<ListPage> visitor = page -> addStoreEntries(StoreView.getChildren(prefix, page));
       return windowSize == NO_WINDOW
           ? storeScanner.visitPages(store::listPage, prefix + namePrefix, visitor)

@@ -115,7 +115,7 @@ final class MutationCall {
     }
     CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
     CompletableFuture<Response> firstAttempt =
-        isLargeBatch || isUsuallyRefused() || guard != null
+        isLargeBatch || isUsuallyRefused() || isMarkerDelete() || guard != null
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
@@ -137,6 +137,12 @@ final class MutationCall {
   private boolean isUsuallyRefused() {
     return steps.get(0) instanceof MutationStep.Deletion step
         && step.request().getMarkerPolicy() == Delete.MarkerPolicy.NO_MARKER;
+  }
+
+  /** Its effect depends on the directory having a child, which is no condition of the commit. */
+  private boolean isMarkerDelete() {
+    return steps.get(0) instanceof MutationStep.Deletion step
+        && step.request().getMarkerPolicy() == Delete.MarkerPolicy.ANY_MARKER;
   }
 
   private CompletableFuture<Response> retryConflicts(CompletableFuture<Response> attempt) {

@@ -124,7 +124,13 @@ public final class ProtectedPaths {
   /** S3 clients delete a directory key by key, so each key in a protected one is refused. */
   CompletableFuture<Void> checkS3Delete(
       Transaction transaction, NamespacePath path, long timestamp) {
-    return requireSnapshot(transaction, timestamp)
+    requireUnchanged(transaction, timestamp);
+    return checkS3Delete(path, timestamp);
+  }
+
+  /** The caller must pass each transaction of the delete to {@link #requireUnchanged}. */
+  public CompletableFuture<Void> checkS3Delete(NamespacePath path, long timestamp) {
+    return readSnapshot(timestamp)
         .thenAccept(
             snapshot -> {
               for (int depth = 0;
@@ -144,8 +150,13 @@ public final class ProtectedPaths {
         "Cannot %s: %s is protected; see `listguard unprotect`".formatted(action, cause.getPath()));
   }
 
-  private CompletableFuture<Snapshot> requireSnapshot(Transaction transaction, long timestamp) {
+  /** Requires that no protection has changed after {@code timestamp}. */
+  public static void requireUnchanged(Transaction transaction, long timestamp) {
     transaction.requireUnmoved(List.of(DirectoryIds.PROTECTED_PATHS), timestamp);
+  }
+
+  private CompletableFuture<Snapshot> requireSnapshot(Transaction transaction, long timestamp) {
+    requireUnchanged(transaction, timestamp);
     return readSnapshot(timestamp);
   }
 

@@ -9,6 +9,9 @@ public interface StoreRecords {
   /** The cutoff of a directory that is at its backing prefix. */
   long NO_CUTOFF = 0;
 
+  /** The snapshot timestamp of a read of the present. */
+  long NO_SNAPSHOT = Long.MAX_VALUE;
+
   /** How far two nodes' latest estimates of one instant of the store's clock can differ. */
   long MAX_ESTIMATE_SKEW_SECONDS = 2;
 
@@ -26,8 +29,10 @@ public interface StoreRecords {
    * and the common prefixes that have no others.
    *
    * @param since a timestamp from before the store was asked
+   * @param snapshotTimestamp the delete of an object after this timestamp does not count
    */
-  CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since);
+  CompletableFuture<ListPage> filterPage(
+      ListPage page, long cutoffSecond, long since, long snapshotTimestamp);
 
   /** Returns whether a directory has a marker that a removal of {@code kind} must not delete. */
   CompletableFuture<Boolean> hasProtectedMarker(

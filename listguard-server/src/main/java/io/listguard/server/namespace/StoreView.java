@@ -39,17 +39,33 @@ public final class StoreView {
   private final Index index;
   private final StoreRecords records;
   private final long cutoffSecond;
+  private final long snapshotTimestamp;
 
   StoreView(ObjectStore store, Index index, StoreRecords records, long cutoffSecond) {
+    this(store, index, records, cutoffSecond, StoreRecords.NO_SNAPSHOT);
+  }
+
+  private StoreView(
+      ObjectStore store,
+      Index index,
+      StoreRecords records,
+      long cutoffSecond,
+      long snapshotTimestamp) {
     this.store = store;
     this.index = index;
     this.records = records;
     this.cutoffSecond = cutoffSecond;
+    this.snapshotTimestamp = snapshotTimestamp;
   }
 
   /** Returns the view of a directory whose cutoff is {@code second}. */
   public StoreView withCutoff(long second) {
-    return new StoreView(store, index, records, second);
+    return new StoreView(store, index, records, second, snapshotTimestamp);
+  }
+
+  /** Returns the view of a listing whose snapshot is {@code timestamp}. */
+  public StoreView withSnapshot(long timestamp) {
+    return new StoreView(store, index, records, cutoffSecond, timestamp);
   }
 
   /** Returns the view of the backing prefix of {@code directory}. */
@@ -168,7 +184,8 @@ public final class StoreView {
                         .filterPage(
                             new ListPage(List.of(head.summary()), List.of(), null),
                             cutoffSecond,
-                            since)
+                            since,
+                            snapshotTimestamp)
                         .thenApply(
                             page ->
                                 page.objects().stream()
@@ -195,7 +212,7 @@ public final class StoreView {
     return Futures.recover(
         store
             .listObjects(request)
-            .thenCompose(page -> records.filterPage(page, cutoffSecond, since)),
+            .thenCompose(page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(toRequestException(failure)));
   }

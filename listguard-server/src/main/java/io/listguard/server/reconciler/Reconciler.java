@@ -370,10 +370,16 @@ public final class Reconciler implements AutoCloseable {
     ownership.fillStatus(status);
   }
 
-  /** Every request is idempotent. The future fails with a {@link RequestException}. */
+  /** Handles a request of a caller that is no gateway. */
   public CompletableFuture<OverlayResponse> handleRequest(
       OverlayRequest request, String principal) {
-    return Futures.call(() -> dispatchRequest(request, principal))
+    return handleRequest(request, principal, /* fromGateway= */ false);
+  }
+
+  /** Every request is idempotent. The future fails with a {@link RequestException}. */
+  public CompletableFuture<OverlayResponse> handleRequest(
+      OverlayRequest request, String principal, boolean fromGateway) {
+    return Futures.call(() -> dispatchRequest(request, principal, fromGateway))
         .handle(
             (response, failure) -> {
               if (failure == null) {
@@ -391,7 +397,7 @@ public final class Reconciler implements AutoCloseable {
   }
 
   private CompletableFuture<OverlayResponse.Builder> dispatchRequest(
-      OverlayRequest request, String principal) {
+      OverlayRequest request, String principal, boolean fromGateway) {
     var response = OverlayResponse.newBuilder();
     return switch (request.getBodyCase()) {
       case UPLOAD_LEASE ->
@@ -416,7 +422,7 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(response::setHiddenObjects);
       case DELETE_UNLISTED ->
           createUnlistedDeleter()
-              .deleteUnlisted(request.getDeleteUnlisted())
+              .deleteUnlisted(request.getDeleteUnlisted(), fromGateway)
               .thenApply(response::setFoundUnlisted);
       case GET_STORE_TIME ->
           createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);

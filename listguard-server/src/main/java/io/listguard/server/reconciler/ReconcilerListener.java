@@ -87,9 +87,10 @@ public final class ReconcilerListener implements NamespaceListener {
   }
 
   @Override
-  public CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since) {
+  public CompletableFuture<ListPage> filterPage(
+      ListPage page, long cutoffSecond, long since, long snapshotTimestamp) {
     KeySightings.findSuspects(page).forEach(probe.sightings()::addSuspect);
-    return filter.filterPage(page, cutoffSecond, since);
+    return filter.withSnapshot(snapshotTimestamp).filterPage(page, cutoffSecond, since);
   }
 
   @Override

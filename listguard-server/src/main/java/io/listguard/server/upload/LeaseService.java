@@ -127,7 +127,7 @@ public final class LeaseService {
                         objectKey, "is not a staging key of this cluster"));
     // A renewal changes the row without a move, so a commit that rewrites the row cannot use the
     // cache.
-    boolean cacheable = StagingCommits.isUnlisted(position.toSlotKey(), objectKey);
+    boolean cacheable = StagingCommits.isUnlisted(objectKey);
     return requireLease(
             transaction,
             leaseId,

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
  *
  * <p>Invariant: until its lease is revoked, a committed key has a record that every other commit of
  * it would meet. That is its ownership row, whose partition follows from the key: the shard to
- * which the key is bound, or else the lease's partition. A key for any path, and a bound key that
- * is committed in another slot, are instead listed in the lease's row.
+ * which the key is bound, or else the lease's partition. A key for any path is instead listed in
+ * the lease's row.
  */
 final class StagingCommits {
   private static final int MAX_LISTED_KEYS_PER_LEASE = 10_000;
@@ -49,14 +49,12 @@ final class StagingCommits {
 
   /** Returns whether the ownership row of {@code objectKey} may be the record of its commit. */
   static boolean needsOwnershipRow(String objectKey) {
-    return !StagingKeySuffix.isForAnyPath(objectKey);
+    return isUnlisted(objectKey);
   }
 
-  /** Returns whether a commit of {@code objectKey} in {@code slot} leaves its lease unchanged. */
-  static boolean isUnlisted(SlotKey slot, String objectKey) {
-    return StagingKeySuffix.parseBinding(objectKey)
-        .map(new Binding(slot.directoryId(), NamespacePath.hashName(slot.name()))::equals)
-        .orElseGet(() -> !StagingKeySuffix.isForAnyPath(objectKey));
+  /** Returns whether a commit of {@code objectKey} leaves its lease unchanged. */
+  static boolean isUnlisted(String objectKey) {
+    return !StagingKeySuffix.isForAnyPath(objectKey);
   }
 
   /** Makes {@code transaction} the only commit of {@code objectKey}, whose lease it must check. */
@@ -71,19 +69,21 @@ final class StagingCommits {
       listKey(transaction, objectKey, leaseRow, lease);
       return insertRow(transaction, objectKey, slotPartition, List.of(slotPartition));
     }
-    if (StagingKeySuffix.parseBinding(objectKey).isEmpty()) {
+    Binding binding = StagingKeySuffix.parseBinding(objectKey).orElse(null);
+    if (binding == null) {
       int leasePartition = DirectoryIds.getLinkPartition(leaseId);
       return insertRow(
           transaction, objectKey, leasePartition, List.of(leasePartition, slotPartition));
     }
-    if (!isUnlisted(slot, objectKey)) {
-      // The move makes every node read the lease again before it commits the key in its own slot.
-      listKey(transaction, objectKey, leaseRow, lease);
-      transaction.recordInvalidation(leaseId);
+    if (!binding.equals(new Binding(slot.directoryId(), NamespacePath.hashName(slot.name())))) {
+      int boundPartition =
+          transaction.getLayout(binding.directoryId()).getPartitionOfHash(binding.nameHash());
+      transaction.requireLayout(boundPartition, binding.directoryId());
+      // A deleted directory loses its layout, so an earlier commit's row may be in any partition.
       return insertRow(
           transaction,
           objectKey,
-          slotPartition,
+          boundPartition,
           IntStream.range(0, index.getPartitionCount()).boxed().toList());
     }
     // A split leaves the rows of earlier commits in shard 0, which gets no more for this name.
@@ -104,7 +104,7 @@ final class StagingCommits {
           objectKey,
           "exceeds the limit of "
               + MAX_LISTED_KEYS_PER_LEASE
-              + " keys per lease that were not made for their path and directory");
+              + " keys per lease that were not made for their path");
     }
     leaseRow.replace(
         transaction,

@@ -34,7 +34,8 @@ public interface PassiveListener extends NamespaceListener {
   }
 
   @Override
-  default CompletableFuture<ListPage> filterPage(ListPage page, long cutoffSecond, long since) {
+  default CompletableFuture<ListPage> filterPage(
+      ListPage page, long cutoffSecond, long since, long snapshotTimestamp) {
     return completedFuture(page);
   }
 

@@ -87,8 +87,9 @@ public final class StoreFilter {
    * ListGuard deletes nothing under a displaced prefix before the index has taken over from the
    * store.
    */
-  private final Cache<Subtree, Boolean> occupiedSubtrees =
-      Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
+  private final Cache<Subtree, Boolean> occupiedSubtrees;
+
+  private final long snapshotTimestamp;
 
   public StoreFilter(
       Scheduler scheduler,
@@ -102,6 +103,27 @@ public final class StoreFilter {
     this.monitor = monitor;
     this.sightings = sightings;
     probeLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PROBES);
+    occupiedSubtrees =
+        Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
+    snapshotTimestamp = StoreRecords.NO_SNAPSHOT;
+  }
+
+  private StoreFilter(StoreFilter origin, long snapshotTimestamp) {
+    store = origin.store;
+    index = origin.index;
+    retained = origin.retained;
+    monitor = origin.monitor;
+    sightings = origin.sightings;
+    probeLimiter = origin.probeLimiter;
+    occupiedSubtrees = origin.occupiedSubtrees;
+    this.snapshotTimestamp = snapshotTimestamp;
+  }
+
+  /**
+   * Returns a filter that ignores what was added to objects' tombstones after {@code timestamp}.
+   */
+  public StoreFilter withSnapshot(long timestamp) {
+    return new StoreFilter(this, timestamp);
   }
 
   /** See {@link StoreRecords#filterPage}. */
@@ -175,7 +197,8 @@ public final class StoreFilter {
     }
     Optional<RetainedTombstone> hider =
         Stream.concat(
-                tombstones.objects().get(object.key()).stream(),
+                tombstones.objects().get(object.key()).stream()
+                    .flatMap(row -> RetainedTombstones.streamVersions(row, snapshotTimestamp)),
                 tombstones.findAbove(object.key(), cutoffSecond).stream())
             .filter(
                 tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())

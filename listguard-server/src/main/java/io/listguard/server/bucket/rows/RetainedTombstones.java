@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
  * removed.
  */
 public record RetainedTombstones(Index index, RowFinder rows) {
+  private static final int MAX_EARLIER_VERSIONS = 8;
+
   /** Adds the tombstone of an object whose delete claim ends in {@code transaction}. */
   public void retainClaimed(
       Transaction transaction, String objectKey, long epochSecond, boolean verified) {
@@ -37,12 +40,26 @@ public record RetainedTombstones(Index index, RowFinder rows) {
 
   /** Hides the versions of each object up to its date. Fails with a {@link ConflictException}. */
   public CompletableFuture<Void> retainObjects(Map<String, Long> secondsByKey) {
-    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedObject, /* onlyAtPath= */ false);
+    return retainObjects(secondsByKey, transaction -> {});
+  }
+
+  /** {@code precondition} is added to each transaction. */
+  public CompletableFuture<Void> retainObjects(
+      Map<String, Long> secondsByKey, Consumer<Transaction> precondition) {
+    return retainAll(
+        secondsByKey, rows.rowKeys()::locateRetainedObject, /* onlyAtPath= */ false, precondition);
   }
 
   /** As {@link #retainObjects}, but not in a directory that has been renamed away from the key. */
   public CompletableFuture<Void> retainAtPath(Map<String, Long> secondsByKey) {
-    return retainAll(secondsByKey, rows.rowKeys()::locateRetainedAtPath, /* onlyAtPath= */ true);
+    return retainAtPath(secondsByKey, transaction -> {});
+  }
+
+  /** {@code precondition} is added to each transaction. */
+  public CompletableFuture<Void> retainAtPath(
+      Map<String, Long> secondsByKey, Consumer<Transaction> precondition) {
+    return retainAll(
+        secondsByKey, rows.rowKeys()::locateRetainedAtPath, /* onlyAtPath= */ true, precondition);
   }
 
   /**
@@ -63,16 +80,22 @@ public record RetainedTombstones(Index index, RowFinder rows) {
               atPath.forEach(
                   (prefix, row) -> seconds.merge(prefix, parse(row).getEpochSecond(), Math::max));
               return retainAll(
-                  seconds, rows.rowKeys()::locateRetainedPrefix, /* onlyAtPath= */ false);
+                  seconds,
+                  rows.rowKeys()::locateRetainedPrefix,
+                  /* onlyAtPath= */ false,
+                  transaction -> {});
             });
   }
 
   private CompletableFuture<Void> retainAll(
-      Map<String, Long> seconds, Function<String, RowAddress> locator, boolean onlyAtPath) {
+      Map<String, Long> seconds,
+      Function<String, RowAddress> locator,
+      boolean onlyAtPath,
+      Consumer<Transaction> precondition) {
     return rows.findSparseRows(seconds.keySet(), locator)
         .thenCompose(
             existing -> {
-              var changes = new ChangeBatch(index);
+              var changes = new ChangeBatch(index, precondition);
               seconds.forEach(
                   (key, second) -> {
                     StoredRow row = existing.get(key);
@@ -84,18 +107,50 @@ public record RetainedTombstones(Index index, RowFinder rows) {
                             address.requireAbsent(transaction);
                             address.put(
                                 transaction,
-                                createTombstone(second).setOnlyAtPath(onlyAtPath).build());
+                                createTombstone(second)
+                                    .setStartTimestamp(index.getLatestTimestamp())
+                                    .setOnlyAtPath(onlyAtPath)
+                                    .build());
                           });
                     } else {
                       changes.replaceRow(
                           row,
-                          createTombstone(Math.max(second, parse(row).getEpochSecond()))
-                              .setOnlyAtPath(onlyAtPath)
-                              .build());
+                          extendTombstone(parse(row), second).setOnlyAtPath(onlyAtPath).build());
                     }
                   });
               return changes.commitAll("A retained tombstone");
             });
+  }
+
+  private RetainedTombstone.Builder extendTombstone(RetainedTombstone current, long epochSecond) {
+    if (epochSecond <= current.getEpochSecond()) {
+      return createTombstone(current.getEpochSecond())
+          .setStartTimestamp(current.getStartTimestamp())
+          .addAllEarlierVersions(current.getEarlierVersionsList());
+    }
+    RetainedTombstone.Builder extended =
+        createTombstone(epochSecond)
+            .setStartTimestamp(index.getLatestTimestamp())
+            .addAllEarlierVersions(current.getEarlierVersionsList())
+            .addEarlierVersions(current.toBuilder().clearEarlierVersions());
+    if (extended.getEarlierVersionsCount() > MAX_EARLIER_VERSIONS) {
+      // The second version hides every object that the first does.
+      extended
+          .getEarlierVersionsBuilder(1)
+          .setStartTimestamp(extended.getEarlierVersions(0).getStartTimestamp());
+      extended.removeEarlierVersions(0);
+    }
+    return extended;
+  }
+
+  /**
+   * Returns the versions of an object's {@code row} that a listing at {@code snapshotTimestamp}
+   * applies.
+   */
+  public static Stream<RetainedTombstone> streamVersions(
+      RetainedTombstone row, long snapshotTimestamp) {
+    return Stream.concat(Stream.of(row), row.getEarlierVersionsList().stream())
+        .filter(version -> version.getStartTimestamp() <= snapshotTimestamp);
   }
 
   private RetainedTombstone.Builder createTombstone(long epochSecond) {

@@ -126,6 +126,11 @@ public final class Transaction {
     getShard(slot);
   }
 
+  /** Verifies {@link #getLayout} in the directory's shard in {@code partition}. */
+  public void requireLayout(int partition, long directoryId) {
+    getShard(partition, directoryId);
+  }
+
   public void putEntry(SlotKey slot, Entry entry) {
     getSlot(slot).setWrite(Slot.newBuilder().setEntry(entry));
   }

@@ -25,8 +25,11 @@ public record Layout(long directoryId, int shardCount, long epoch, int partition
     if (shardCount == 1) {
       return getShardPartition(0);
     }
-    int hash = NamespacePath.hashName(name);
-    return getShardPartition(Math.floorMod(hash, shardCount));
+    return getPartitionOfHash(NamespacePath.hashName(name));
+  }
+
+  public int getPartitionOfHash(int nameHash) {
+    return getShardPartition(Math.floorMod(nameHash, shardCount));
   }
 
   /** Returns the partition of a shard. Shard 0 stays in the same partition through a split. */

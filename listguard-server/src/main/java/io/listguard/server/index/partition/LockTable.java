@@ -75,7 +75,7 @@ final class LockTable {
         .toByteArray();
   }
 
-  private static boolean isExclusive(ShardUpdate update) {
+  static boolean isExclusive(ShardUpdate update) {
     return update.hasUnchangedSince()
         || update.getMarkImported()
         || update.getDrop()

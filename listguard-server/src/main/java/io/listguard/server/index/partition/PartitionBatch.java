@@ -178,7 +178,7 @@ final class PartitionBatch {
     if ((shard.hasUnchangedSince() && header.getLastChangeTimestamp() > shard.getUnchangedSince())
         || (shard.hasExpectMerged()
             && shard.getExpectMerged() != ShardRows.isMerged(directoryId, header, Long.MAX_VALUE))
-        || header.getDropped()) {
+        || (header.getDropped() && !checksOnlyLayout(shard))) {
       throw new ConflictException("The directory has changed");
     }
     loadSlots(shard);
@@ -206,6 +206,13 @@ final class PartitionBatch {
             }
           });
     }
+  }
+
+  /**
+   * Such an update accompanies a row, such as the logged refusal of a deleted directory's handle.
+   */
+  private static boolean checksOnlyLayout(ShardUpdate shard) {
+    return shard.getSlotsCount() == 0 && !shard.hasExpectMerged() && !LockTable.isExclusive(shard);
   }
 
   private void checkSlot(long directoryId, SlotUpdate update) {

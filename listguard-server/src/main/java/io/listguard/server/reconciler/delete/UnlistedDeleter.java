@@ -7,13 +7,16 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.RetainedTombstones;
+import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Completes a delete that is acknowledged even if its file is absent, as S3's is. The store's
@@ -23,31 +26,60 @@ public record UnlistedDeleter(
     NamespaceService namespace, RetainedTombstones retained, StoreClock clock) {
   /**
    * Returns true if the path has an entry to delete. Otherwise no earlier version will be shown.
+   *
+   * @param fromGateway whether the delete is subject to {@link ProtectedPaths#checkS3Delete}
    */
-  public CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete request) {
+  public CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete request, boolean fromGateway) {
     return getLatestSecond()
-        .thenCompose(second -> deleteUpTo(request, Math.min(second, request.getEpochSecond())));
+        .thenCompose(
+            second -> deleteUpTo(request, Math.min(second, request.getEpochSecond()), fromGateway));
   }
 
   public CompletableFuture<Long> getLatestSecond() {
     return clock.requirePreciseEstimate().thenApply(unused -> clock.estimateTime().latestSecond());
   }
 
-  private CompletableFuture<Boolean> deleteUpTo(UnlistedDelete request, long second) {
+  private CompletableFuture<Boolean> deleteUpTo(
+      UnlistedDelete request, long second, boolean fromGateway) {
     NamespacePath path = NamespacePath.parse(request.getPath());
     return namespace
         .getIndex()
         .takeTimestamp()
         .thenCompose(
-            timestamp -> namespace.getOverlay().adoptUnlisted(path, request.getMarker(), timestamp))
+            timestamp ->
+                fromGateway
+                    ? namespace
+                        .getProtectedPaths()
+                        .checkS3Delete(path, timestamp)
+                        .thenCompose(
+                            unused ->
+                                adoptOrHide(
+                                    path,
+                                    request.getMarker(),
+                                    second,
+                                    timestamp,
+                                    transaction ->
+                                        ProtectedPaths.requireUnchanged(transaction, timestamp)))
+                    : adoptOrHide(path, request.getMarker(), second, timestamp, transaction -> {}));
+  }
+
+  private CompletableFuture<Boolean> adoptOrHide(
+      NamespacePath path,
+      boolean marker,
+      long second,
+      long timestamp,
+      Consumer<Transaction> precondition) {
+    return namespace
+        .getOverlay()
+        .adoptUnlisted(path, marker, timestamp)
         .thenCompose(
             location -> {
               if (location instanceof Location.Directory || location instanceof Location.File) {
                 return completedFuture(true);
               }
-              return request.getMarker()
+              return marker
                   ? completedFuture(false)
-                  : hideEarlierVersions(path, location, second)
+                  : hideEarlierVersions(path, location, second, precondition)
                       .thenCompose(unused -> namespace.getOverlay().fenceAdoptions(path));
             });
   }
@@ -57,7 +89,7 @@ public record UnlistedDeleter(
    * write for now. An object that nothing has identified is never deleted.
    */
   private CompletableFuture<Void> hideEarlierVersions(
-      NamespacePath path, Location location, long second) {
+      NamespacePath path, Location location, long second, Consumer<Transaction> precondition) {
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     if (location instanceof Location.Unindexed unindexed) {
       long cutoffSecond = unindexed.boundary().parent().getCutoffSecond();
@@ -65,13 +97,12 @@ public record UnlistedDeleter(
           retained.retainObjects(
               Map.of(
                   unindexed.key(),
-                  cutoffSecond == StoreRecords.NO_CUTOFF
-                      ? second
-                      : Math.min(second, cutoffSecond))));
+                  cutoffSecond == StoreRecords.NO_CUTOFF ? second : Math.min(second, cutoffSecond)),
+              precondition));
     }
     if (!(location instanceof Location.Unindexed unindexed
         && unindexed.key().equals(path.toKey()))) {
-      writes.add(retained.retainAtPath(Map.of(path.toKey(), second)));
+      writes.add(retained.retainAtPath(Map.of(path.toKey(), second), precondition));
     }
     return Futures.runAll(writes, write -> write);
   }
