@@ -56,6 +56,15 @@ class WireVersionsTest {
   }
 
   @Test
+  void acceptsVersion3FromAClientButNotFromANode() throws IOException {
+    var handshake = Handshake.newBuilder().setMinWireVersion(3).setMaxWireVersion(3).build();
+    byte[] reply = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.REPLY);
+    assertThat(HandshakeReply.parseFrom(reply).getWireVersion()).isEqualTo(3);
+    byte[] failure = sendHandshake(WireVersions.CURRENT, handshake, FrameHeader.FAILURE);
+    assertThat(Failure.parseFrom(failure).getMessage()).contains("The caller has wire version 3");
+  }
+
+  @Test
   void callsALaterServerOnlyIfThatSupportsThisVersion() throws IOException {
     int current = WireVersions.CURRENT.max();
     assertThat(sendText(new WireVersions(current, current + 1), "echo")).isEqualTo("echo");

@@ -10,16 +10,14 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /** Keeps a data directory to one process, one node, one cluster and one format version. */
 public final class DataDirectory {
   private static final String IDENTITY_FILE_NAME = "identity";
-  private static final int FORMAT_VERSION = 2;
 
-  /**
-   * Its files need no conversion, but a build of that format would misread the rows of this one.
-   */
-  private static final int PREVIOUS_FORMAT_VERSION = 1;
+  /** Earlier formats need no conversion, but their builds would misread the rows of this one. */
+  private static final int FORMAT_VERSION = 3;
 
   private DataDirectory() {}
 
@@ -51,7 +49,9 @@ public final class DataDirectory {
     String expected = formatIdentity(FORMAT_VERSION, config);
     Path file = config.directory().resolve(IDENTITY_FILE_NAME);
     if (!Files.exists(file)
-        || Files.readString(file).strip().equals(formatIdentity(PREVIOUS_FORMAT_VERSION, config))) {
+        || IntStream.range(1, FORMAT_VERSION)
+            .mapToObj(version -> formatIdentity(version, config))
+            .anyMatch(Files.readString(file).strip()::equals)) {
       DurableFiles.writeFile(file, (expected + "\n").getBytes(UTF_8));
     }
     String actual = Files.readString(file).strip();
