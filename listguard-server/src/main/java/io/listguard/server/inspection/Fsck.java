@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.CheckResult;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.server.index.format.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,6 +17,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -105,18 +108,37 @@ public final class Fsck {
     boolean idle = getBacklog(path).getPendingCount() == 0;
     Map<Finding, Boolean> findings = new LinkedHashMap<>();
     for (Map.Entry<CheckRequest, CheckResult> suspect : suspectPages.entrySet()) {
-      List<Finding> earlier = suspect.getValue().getFindingsList();
-      CheckResult result =
-          checkPage(
-              suspect.getKey().toBuilder()
-                  .setIdle(idle)
-                  .addAllFindingsToRepair(repair ? earlier : List.of()));
-      result.getFindingsList().stream()
-          .filter(new HashSet<>(earlier)::contains)
-          .forEach(finding -> findings.put(finding, false));
-      result.getRepairedList().forEach(finding -> findings.put(finding, true));
+      Set<Finding> unconfirmed = new HashSet<>(suspect.getValue().getFindingsList());
+      Optional<CheckRequest> end = findNextPage(suspect.getKey(), suspect.getValue());
+      // Names that were added meanwhile move a finding to a later page.
+      Optional<CheckRequest> page = Optional.of(suspect.getKey());
+      while (page.isPresent() && !unconfirmed.isEmpty()) {
+        CheckResult result =
+            checkPage(
+                page.get().toBuilder()
+                    .setIdle(idle)
+                    .addAllFindingsToRepair(repair ? unconfirmed : List.of()));
+        for (Finding finding : result.getFindingsList()) {
+          if (unconfirmed.remove(finding)) {
+            findings.put(finding, false);
+          }
+        }
+        result.getRepairedList().forEach(finding -> findings.put(finding, true));
+        page =
+            end.isPresent()
+                    && Rows.compareText(result.getLastKey(), suspect.getValue().getLastKey()) >= 0
+                ? Optional.empty()
+                : findNextPage(page.get(), result);
+      }
     }
     return findings;
+  }
+
+  /** Returns the page that follows {@code page} in the same directory and of the same kind. */
+  private static Optional<CheckRequest> findNextPage(CheckRequest page, CheckResult result) {
+    return result.getNextRequestsList().stream()
+        .filter(next -> next.getPath().equals(page.getPath()) && !next.getCursor().isEmpty())
+        .findFirst();
   }
 
   private Backlog getBacklog(String path) throws IOException {

@@ -143,6 +143,7 @@ public record PageChecker(
               page -> {
                 result
                     .setEntryCount(page.slots().size())
+                    .setLastKey(Strings.nullToEmpty(page.resumeAfter()))
                     .addNextRequestsBuilder()
                     .setPath(request.getPath())
                     .setStorePage(page.resumeAfter() == null)

@@ -49,6 +49,7 @@ record StoreKeyCheck(
               String token = page.nextContinuationToken();
               if (token != null) {
                 result
+                    .setLastKey(StoreProbe.getLastKey(page))
                     .addNextRequestsBuilder()
                     .setPath(request.getPath())
                     .setStorePage(true)

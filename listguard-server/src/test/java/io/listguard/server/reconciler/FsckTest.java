@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Finding;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.index.coordinator.Transaction;
@@ -10,11 +11,14 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.SimulatedCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,5 +141,29 @@ class FsckTest {
     assertThat(runFsck(true)).noneMatch(finding -> finding.endsWith("repaired"));
     fixture.awaitIdle("/");
     assertThat(fixture.readFile("/table/batch")).isEqualTo("first");
+  }
+
+  @Test
+  void findingsSurviveFilesThatAreAddedBeforeTheSecondCheck() throws IOException {
+    fixture.createDirectory("/d");
+    fixture.putFile("/d/missing", "m");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.bucket.deleteObject("d/missing");
+    fixture.bucket.putObject("d/unindexed", "direct");
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    Consumer<Duration> addFiles =
+        delay -> {
+          IntStream.range(0, 1100).forEach(number -> fixture.putFile("/d/" + number, ""));
+          fixture.world.runFor(delay);
+          assertThat(fixture.awaitIdle("/")).isEmpty();
+        };
+
+    Fsck.Report report =
+        new Fsck(request -> fixture.sendOverlay(request.toBuilder()), addFiles, progress -> {})
+            .checkSubtree("/", /* repair= */ false);
+
+    assertThat(report.findings().keySet())
+        .map(Finding::getPath)
+        .containsExactlyInAnyOrder("/d/missing", "/d/unindexed");
   }
 }
