@@ -285,6 +285,8 @@ final class MutationCall {
           DIRECTORY_MOVED,
           PRECONDITION_FAILED,
           LEASE_EXPIRED,
+          CONCURRENT_CHANGE,
+          SUPERSEDED,
           PERMISSION_DENIED,
           INVALID_ARGUMENT ->
           true;

@@ -151,6 +151,14 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     assertRefused(ErrorCode.SUPERSEDED, this::putGuarded);
   }
 
+  @Test
+  void resentMutationDoesNotConflictWithItself() {
+    var create = CreateFile.newBuilder().setTarget(resolveTarget(FILE)).setOverwrite(true);
+    var request = MutationRequest.newBuilder().setCreateFile(create).setGuard(guard);
+    applyMutation(request);
+    awaitCall(node -> node.namespace().mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));
+  }
+
   private void renewGuard() {
     guard.setUnchangedSince(world.await(index.takeTimestamp()));
   }
