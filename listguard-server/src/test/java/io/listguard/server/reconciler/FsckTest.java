@@ -10,6 +10,7 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.inspection.Fsck;
 import io.listguard.server.testing.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
