@@ -1,5 +1,7 @@
 package io.listguard.server.replication;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
@@ -24,11 +26,15 @@ import org.slf4j.LoggerFactory;
 final class RaftLeadership implements Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLeadership.class);
 
+  /** An entry that does not fit an RPC frame could never be replicated, in any term. */
+  private static final int MAX_ENTRY_BYTES = 192 << 20;
+
   private final Replica replica;
   private final RaftNode node;
   private final ReplicaRows rows;
   private final HostContext host;
   private final long term;
+  private final EntryBacklog unsyncedEntries = new EntryBacklog();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
   /** The state machine completes it, and SOFAJRaft runs it if the outcome is unknown. */
@@ -92,10 +98,26 @@ final class RaftLeadership implements Leadership {
   @Override
   public CompletableFuture<Void> append(RowBatch batch) {
     try {
-      return appendEntry(ByteBuffer.wrap(RowBatchCodec.encode(batch))).thenApply(index -> null);
+      byte[] entry = RowBatchCodec.encode(batch);
+      int byteCount = entry.length;
+      checkArgument(
+          byteCount <= MAX_ENTRY_BYTES,
+          "The batch has %s bytes, but the limit is %s",
+          byteCount,
+          MAX_ENTRY_BYTES);
+      return appendEntry(ByteBuffer.wrap(entry))
+          .thenAccept(index -> limitUnsyncedBytes(index, byteCount));
     } catch (IllegalArgumentException e) {
       resign(e.toString());
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** The followers alone are a quorum, so they can outrun this node's disk. */
+  private void limitUnsyncedBytes(long appliedIndex, int byteCount) {
+    unsyncedEntries.addEntries(appliedIndex - 1, 1, byteCount);
+    if (unsyncedEntries.isFull(host.log().getState(getGroupId()).lastIndex(), appliedIndex)) {
+      resign("the log's syncs are behind those of the followers");
     }
   }
 

@@ -2,7 +2,9 @@ package io.listguard.server.replication;
 
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -15,6 +17,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.ReplicaStatus.Role;
 import io.listguard.server.replication.jraft.RpcFactoryAdapter;
+import io.listguard.server.replication.jraft.VerifiedSnapshotStorage;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.proto.TermReport;
@@ -57,10 +60,12 @@ final class Replica implements RpcFactoryAdapter.Sender {
 
   private static final int LOG_HOLD_FACTOR = 8;
 
+  /** An append that always timed out would block all later ones. */
+  private static final int MIN_APPEND_BYTES_PER_SECOND = 1 << 20;
+
   private final HostContext host;
   private final int groupId;
 
-  private final Path snapshotDirectory;
   private final RowStore rows;
   private final RowStateMachine stateMachine;
   private final RestartRule restartRule;
@@ -68,6 +73,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private final ElectionDriver elections;
   private final MoveDriver moves;
   private final StallDetector stallDetector = new StallDetector();
+  private final EntryBacklog unappliedEntries = new EntryBacklog();
   private final Executor appendExecutor;
   private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
@@ -88,7 +94,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
     this.host = host;
     this.groupId = groupId;
     Path directory = host.config().getGroupDirectory(groupId);
-    this.snapshotDirectory = directory.resolve("snapshots");
+    Path snapshotDirectory = directory.resolve("snapshots");
     try {
       DurableFiles.createDirectories(snapshotDirectory);
     } catch (IOException e) {
@@ -98,9 +104,9 @@ final class Replica implements RpcFactoryAdapter.Sender {
 
     this.stateMachine = new RowStateMachine(this, rows, host);
     this.restartRule = new RestartRule(host, groupId);
-    this.node = new RaftNode(host, groupId);
+    this.node = new RaftNode(host, groupId, snapshotDirectory);
     this.elections = new ElectionDriver(this, node, stallDetector, host);
-    this.moves = new MoveDriver(node);
+    this.moves = new MoveDriver(node, host);
     this.appendExecutor = MoreExecutors.newSequentialExecutor(host.blockingExecutor());
   }
 
@@ -158,7 +164,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
       // After the first epoch, a replica with an empty log gets its configuration from the leader.
       Members members = getMembers();
       List<Integer> initialIds = members.epoch() == 0 ? members.targetIds() : List.of();
-      node.start(stateMachine, this, snapshotDirectory, initialIds);
+      node.start(stateMachine, this, initialIds);
       refreshEligibility();
       running = true;
     }
@@ -238,6 +244,10 @@ final class Replica implements RpcFactoryAdapter.Sender {
 
   /** Keeps the order of arrival, and stays on the network thread if SOFAJRaft will not block. */
   private CompletableFuture<Message> handleAppend(AppendEntriesRequest request) {
+    if (request.getEntriesCount() > 0 && request.getTerm() >= getTerm()) {
+      admitEntries(request);
+    }
+
     // A new term needs a sync, and a long backlog of unapplied entries fills a bounded queue.
     if (queuedAppendCount.get() == 0
         && request.getTerm() == getTerm()
@@ -257,9 +267,31 @@ final class Replica implements RpcFactoryAdapter.Sender {
             appendExecutor);
   }
 
+  private void admitEntries(AppendEntriesRequest request) {
+    long previousIndex = request.getPrevLogIndex();
+    if (unappliedEntries.isFull(
+        stateMachine.getLastProcessedIndex(),
+        Math.min(request.getCommittedIndex(), previousIndex))) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED, "Group " + groupId + " has too many committed entries to apply");
+    }
+    unappliedEntries.addEntries(previousIndex, request.getEntriesCount(), request.getData().size());
+  }
+
+  private static boolean hasErrorCode(Message response, int code) {
+    return response instanceof ErrorResponse error && error.getErrorCode() == code;
+  }
+
   private Message readSnapshotChunk(Message request) {
     logHoldEndNanos = System.nanoTime() + LOG_HOLD_DURATION.toNanos();
     Message chunk = node.handleRequest(request).join();
+    if (hasErrorCode(chunk, RaftError.EIO.getNumber())) {
+      // The follower would treat that code as a failure of its own disk.
+      node.verifySnapshot();
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "Cannot read the snapshot of group " + groupId);
+    }
+
     host.snapshotRateLimiter().acquire(chunk.getSerializedSize());
     return chunk;
   }
@@ -280,14 +312,26 @@ final class Replica implements RpcFactoryAdapter.Sender {
               append.getPrevLogIndex() + append.getEntriesCount(),
               append.getEntries(append.getEntriesCount() - 1).getTerm());
       lastSentEntry.accumulateAndGet(lastEntry, Comparators::max);
+      timeout = timeout.plusSeconds(append.getData().size() / MIN_APPEND_BYTES_PER_SECOND);
     }
     CompletableFuture<Message> call = host.peers().callLibrary(nodeId, groupId, request, timeout);
+    if (request instanceof InstallSnapshotRequest) {
+      call = call.thenCompose(this::verifySnapshotIfRejected);
+    }
+
     if (request instanceof InstallSnapshotRequest
         || (request instanceof AppendEntriesRequest append
             && (append.hasData() || append.getEntriesCount() > 0))) {
       stallDetector.recordCall(nodeId, call);
     }
     return call;
+  }
+
+  private CompletableFuture<Message> verifySnapshotIfRejected(Message response) {
+    return hasErrorCode(response, VerifiedSnapshotStorage.CORRUPT_DOWNLOAD_CODE)
+        ? CompletableFuture.runAsync(node::verifySnapshot, host.blockingExecutor())
+            .thenApply(unused -> response)
+        : CompletableFuture.completedFuture(response);
   }
 
   /** Applies to the replica's own requests too, since a candidate votes for itself. */

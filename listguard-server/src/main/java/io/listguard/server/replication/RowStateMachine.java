@@ -13,11 +13,11 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.io.MoreFiles;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.jraft.PeerIds;
+import io.listguard.server.replication.jraft.VerifiedSnapshotStorage;
 import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.RowStore;
 import java.io.IOException;
@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
  * makes every replica compute a checksum. SOFAJRaft calls every {@code on} method on one thread.
  */
 final class RowStateMachine extends StateMachineAdapter {
-  private static final String CHECKPOINT_DIRECTORY = "rows";
+
   private static final int RETAINED_CHECKSUM_COUNT = 64;
 
   private final Replica replica;
@@ -53,6 +53,11 @@ final class RowStateMachine extends StateMachineAdapter {
 
   LogId getLastSnapshotId() {
     return lastSnapshotId;
+  }
+
+  /** Returns an index up to which every entry with a batch is applied or in the snapshot. */
+  long getLastProcessedIndex() {
+    return Math.max(rows.getAppliedIndex(), lastSkippedIndex);
   }
 
   /** Fails with {@code UNAVAILABLE} if a snapshot replaced the checksum entry at {@code index}. */
@@ -113,11 +118,8 @@ final class RowStateMachine extends StateMachineAdapter {
 
   private Status saveCheckpoint(SnapshotWriter writer) {
     try {
-      Path checkpoint = Path.of(writer.getPath(), CHECKPOINT_DIRECTORY);
-      rows.createCheckpoint(checkpoint);
-      for (Path file : MoreFiles.listFiles(checkpoint)) {
-        writer.addFile(CHECKPOINT_DIRECTORY + "/" + file.getFileName());
-      }
+      rows.createCheckpoint(VerifiedSnapshotStorage.getCheckpoint(writer));
+      VerifiedSnapshotStorage.listCheckpointFiles(writer).forEach(writer::addFile);
       return Status.OK();
     } catch (IOException | RuntimeException e) {
       host.failure().complete(e);
@@ -129,7 +131,7 @@ final class RowStateMachine extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       recordSnapshot(reader.load());
-      Path checkpoint = Path.of(reader.getPath(), CHECKPOINT_DIRECTORY);
+      Path checkpoint = VerifiedSnapshotStorage.getCheckpoint(reader);
       // SOFAJRaft syncs downloaded files, but not their directory.
       DurableFiles.sync(checkpoint);
       if (rows.getAppliedIndex() < lastSnapshotId.getIndex()) {

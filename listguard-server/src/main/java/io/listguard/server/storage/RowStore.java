@@ -187,8 +187,14 @@ public final class RowStore implements ReplicaRows, AutoCloseable {
     }
   }
 
-  /** Replaces the rows with those of {@code checkpoint}. Concurrent reads fail. */
+  /** Verifies {@code checkpoint}, and replaces the rows with its own. Concurrent reads fail. */
   public void restoreCheckpoint(Path checkpoint) {
+    try {
+      CheckpointVerifier.verifyCheckpoint(checkpoint);
+    } catch (IOException e) {
+      throw reportFailure("restore", e);
+    }
+
     close();
     Path staging = directory.resolveSibling(directory.getFileName() + ".restoring");
     try {
@@ -196,7 +202,7 @@ public final class RowStore implements ReplicaRows, AutoCloseable {
       Files.createDirectory(staging);
       for (Path file : MoreFiles.listFiles(checkpoint)) {
         Path copy = staging.resolve(file.getFileName());
-        if (MoreFiles.getFileExtension(file).equals("sst")) {
+        if (CheckpointVerifier.isTableFile(file)) {
           Files.createLink(copy, file);
         } else {
           DurableFiles.sync(Files.copy(file, copy));

@@ -124,6 +124,12 @@ final class ReplicaProcess {
       case "add" ->
           changeMembers(
               MembershipChange.newBuilder().setAddedNodeId(id).setAddedPeerAddress(words.get(2)));
+      case "replace" ->
+          changeMembers(
+              MembershipChange.newBuilder()
+                  .setRemovedNodeId(id)
+                  .setAddedNodeId(Integer.parseInt(words.get(2)))
+                  .setAddedPeerAddress(words.get(3)));
       case "progress" -> changeMembers(MembershipChange.newBuilder());
       case "remove" -> changeMembers(MembershipChange.newBuilder().setRemovedNodeId(id));
       case "put" -> putRow(id, words.get(2), copyFromUtf8(words.get(3)));

@@ -3,14 +3,19 @@ package io.listguard.server.replication;
 import static io.listguard.server.replication.ReplicaCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
+import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import io.listguard.common.Settings;
+import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -269,6 +274,98 @@ final class ReplicationIT {
       AWAIT.untilAsserted(() -> assertThat(cluster.getRoles(2)).doesNotContain("RECOVERING"));
       // The rate limiter allows a burst of one second, and does not delay the last chunk.
       assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(4));
+    }
+  }
+
+  @Test
+  void corruptSnapshotIndexStopsItsNode() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 1, 1)) {
+      overflowLog(cluster);
+      cluster.awaitReply("put 0 key value");
+      assertThat(cluster.stopNode(0)).isZero();
+
+      for (Path file : listSnapshotFiles(cluster, 0, Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+        var metadataFile = new ProtoBufFile(file.toString());
+        LocalSnapshotPbMeta.Builder metadata = metadataFile.<LocalSnapshotPbMeta>load().toBuilder();
+        metadata.getMetaBuilder().setLastIncludedIndex(1 << 20);
+        metadataFile.save(metadata.build(), false);
+      }
+      cluster.startNodes(0);
+
+      AWAIT.untilAsserted(() -> assertThat(cluster.getRoles(0)).containsAnyOf("STOPPED", "LEADER"));
+      assertThat(cluster.sendRequest(0, "get 0 key")).startsWith("error");
+      assertThat(cluster.sendRequest(0, "wait-reason 0")).contains("is corrupt");
+    }
+  }
+
+  @Test
+  void corruptTableFileDoesNotReachAFollower() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, 1)) {
+      cluster.assertReplicasEqual(0);
+      cluster.killNodes(2);
+      overflowLog(cluster);
+      int leaderId = cluster.awaitReply("put 0 key value").nodeId();
+
+      // A running snapshot can delete files. New inodes leave the leader's own rows intact.
+      AWAIT
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                for (Path file : listSnapshotFiles(cluster, leaderId, ".sst")) {
+                  byte[] contents = Files.readAllBytes(file);
+                  contents[contents.length / 2]++;
+                  DurableFiles.rename(Files.write(directory.resolve("corrupt"), contents), file);
+                }
+              });
+      cluster.startNodes(2);
+      AWAIT.ignoreExceptions().until(() -> !listSnapshotFiles(cluster, 2, ".sst").isEmpty());
+
+      cluster.killNodes(leaderId);
+      cluster.eraseDisk(leaderId);
+      cluster.startNodes(leaderId);
+      cluster.assertReplicasEqual(0);
+    }
+  }
+
+  private static List<Path> listSnapshotFiles(ReplicaCluster cluster, int nodeId, String suffix)
+      throws IOException {
+    Path snapshots = cluster.getDataDirectory(nodeId).resolve("group-0/snapshots");
+    try (Stream<Path> files = Files.walk(snapshots)) {
+      return files
+          .filter(file -> !file.startsWith(snapshots.resolve("temp")))
+          .filter(file -> file.toString().endsWith(suffix))
+          .toList();
+    }
+  }
+
+  @Test
+  void largeUncommittedEntryDoesNotBlockAnElection() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, 1)) {
+      cluster.assertReplicasEqual(0);
+      int leaderId = cluster.awaitReply("put 0 key old").nodeId();
+      cluster.killNodes((leaderId + 1) % 3, (leaderId + 2) % 3);
+      assertThat(cluster.sendRequest(leaderId, "fill 0 large " + (17 << 20))).startsWith("error");
+
+      cluster.startNodes((leaderId + 1) % 3, (leaderId + 2) % 3);
+      cluster.awaitReply("put 0 key new");
+      cluster.assertReplicasEqual(0);
+    }
+  }
+
+  @Test
+  void replacedNodeKeepsItsRowsUntilTheNewNodeHasThem() throws IOException {
+    Settings settings = Settings.DEFAULTS.with(ReplicationSettings.SNAPSHOT_RATE, "1MiB");
+    try (var cluster = new ReplicaCluster(directory, 3, 1, settings)) {
+      for (int i = 0; i < 4; i++) {
+        cluster.awaitReply("fill 0 row" + i + " " + (1 << 20));
+      }
+      overflowLog(cluster);
+      cluster.reservePorts(4);
+      cluster.startNodes(3);
+
+      cluster.awaitReply("replace 2 3 " + cluster.getAddress(3));
+      cluster.killNodes(3);
+      assertThat(listSnapshotFiles(cluster, 3, ".sst")).isNotEmpty();
     }
   }
 

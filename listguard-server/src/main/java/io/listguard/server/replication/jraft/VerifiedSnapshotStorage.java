@@ -1,0 +1,233 @@
+package io.listguard.server.replication.jraft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.google.common.io.MoreFiles;
+import io.listguard.server.storage.CheckpointVerifier;
+import io.listguard.server.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshots of one replica. SOFAJRaft verifies neither their metadata nor their files.
+ *
+ * <p>Invariant: a download replaces the previous snapshot only after all its files are verified,
+ * and metadata is verified whenever a snapshot is opened to be loaded or sent.
+ */
+public final class VerifiedSnapshotStorage extends LocalSnapshotStorage {
+  private static final String CHECKPOINT_DIRECTORY = "rows";
+
+  /** The error code of the reply to a leader whose snapshot failed the verification. */
+  public static final int CORRUPT_DOWNLOAD_CODE = 30_001;
+
+  private static final Logger LOG = LoggerFactory.getLogger(VerifiedSnapshotStorage.class);
+
+  private final Path directory;
+  private final RaftOptions options;
+  private final Predicate<SnapshotMeta> legacyMetadataCheck;
+  private final Consumer<Throwable> failureHandler;
+  private volatile @Nullable Status lastCopier;
+
+  // Guarded by this.
+  private @Nullable Writer lastWriter;
+
+  /**
+   * Creates the storage. Corruption of a stored snapshot goes to {@code failureHandler}.
+   *
+   * @param legacyMetadataCheck accepts the metadata of a stored snapshot that has no checksum
+   */
+  public VerifiedSnapshotStorage(
+      Path directory,
+      RaftOptions options,
+      Predicate<SnapshotMeta> legacyMetadataCheck,
+      Consumer<Throwable> failureHandler) {
+    super(directory.toString(), "", options);
+    this.directory = directory;
+    this.options = options;
+    this.legacyMetadataCheck = legacyMetadataCheck;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Writes a download of {@code copier}, or without one a snapshot of the local rows. */
+  private final class Writer extends LocalSnapshotWriter {
+    private final @Nullable Status copier;
+    private SnapshotMeta metadata = SnapshotMeta.getDefaultInstance();
+
+    Writer(String path, @Nullable Status copier) {
+      super(path, VerifiedSnapshotStorage.this, options);
+      this.copier = copier;
+    }
+
+    @Override
+    public boolean saveMeta(SnapshotMeta newMetadata) {
+      metadata = newMetadata;
+      return super.saveMeta(newMetadata);
+    }
+
+    @Override
+    public void close(boolean keepDataOnError) throws IOException {
+      if (copier != null) {
+        closeDownload(copier);
+        return;
+      }
+
+      if (isOk()) {
+        SnapshotChecksum.writeChecksum(this, metadata);
+      }
+      super.close(keepDataOnError);
+    }
+
+    /**
+     * SOFAJRaft ignores an exception from here. Unless {@code result} has an error, it loads the
+     * previous snapshot as if it had the index of the download.
+     */
+    private void closeDownload(Status result) {
+      synchronized (VerifiedSnapshotStorage.this) {
+        // A cancelled download can end after the next writer has taken its directory.
+        if (!equals(lastWriter)) {
+          recordError(result, RaftError.ECANCELED.getNumber(), "Another snapshot has started");
+          return;
+        }
+
+        try {
+          if (isOk()) {
+            verifyChecksum(this, metadata);
+            verifyCheckpoint(this);
+          }
+        } catch (IOException | RuntimeException e) {
+          LOG.warn("Discarding the downloaded snapshot in {}", getPath(), e);
+          setError(CORRUPT_DOWNLOAD_CODE, "The downloaded snapshot is corrupt");
+          recordError(result, getCode(), getErrorMsg());
+        }
+
+        try {
+          super.close(false);
+        } catch (IOException e) {
+          LOG.warn("Cannot store the downloaded snapshot in {}", directory, e);
+          recordError(result, RaftError.EIO.getNumber(), "Cannot store the downloaded snapshot");
+        }
+      }
+    }
+  }
+
+  private static void recordError(Status result, int code, String message) {
+    if (result.isOk()) {
+      result.setError(code, "%s", message);
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotWriter create() {
+    return createWriter(null);
+  }
+
+  /** Only a copier calls this overload. */
+  @Override
+  public @Nullable SnapshotWriter create(boolean fromEmpty) {
+    return createWriter(Objects.requireNonNull(lastCopier));
+  }
+
+  synchronized @Nullable SnapshotWriter createWriter(@Nullable Status copier) {
+    SnapshotWriter empty = super.create(true);
+    lastWriter = empty == null ? null : new Writer(empty.getPath(), copier);
+    return lastWriter;
+  }
+
+  @Override
+  public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copyOptions) {
+    var copier = new LocalSnapshotCopier();
+    copier.setStorage(this);
+    if (!copier.init(uri, copyOptions)) {
+      return null;
+    }
+
+    lastCopier = copier;
+    copier.start();
+    return copier;
+  }
+
+  /** Returns null if there is no snapshot, or if its metadata is corrupt. */
+  @Override
+  public @Nullable SnapshotReader open() {
+    if (getLastSnapshotIndex() == 0) {
+      return null;
+    }
+
+    try {
+      SnapshotReader reader = super.open();
+      SnapshotMeta metadata = reader == null ? null : reader.load();
+      if (reader == null || metadata == null || !isPlausible(reader, metadata)) {
+        throw new IOException("The snapshot's metadata is corrupt: " + metadata);
+      }
+
+      verifyChecksum(reader, metadata);
+      return reader;
+    } catch (IOException | RuntimeException e) {
+      reportCorruption(e);
+      return null;
+    }
+  }
+
+  private boolean isPlausible(SnapshotReader reader, SnapshotMeta metadata) {
+    return Path.of(reader.getPath())
+            .endsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX + metadata.getLastIncludedIndex())
+        && (SnapshotChecksum.hasChecksum(reader) || legacyMetadataCheck.test(metadata));
+  }
+
+  /** Reads every file of the stored snapshot, and reports corruption. Blocks. */
+  public void verifyStoredSnapshot() {
+    try (SnapshotReader reader = open()) {
+      if (reader != null) {
+        verifyCheckpoint(reader);
+      }
+    } catch (IOException | RuntimeException e) {
+      reportCorruption(e);
+    }
+  }
+
+  private static void verifyChecksum(Snapshot snapshot, SnapshotMeta metadata) throws IOException {
+    if (SnapshotChecksum.hasChecksum(snapshot)
+        ? !SnapshotChecksum.matchesChecksum(snapshot, metadata)
+        : !snapshot.listFiles().equals(listCheckpointFiles(snapshot))) {
+      throw new IOException("The files in " + snapshot.getPath() + " do not match its metadata");
+    }
+  }
+
+  private static void verifyCheckpoint(Snapshot snapshot) throws IOException {
+    CheckpointVerifier.verifyCheckpoint(getCheckpoint(snapshot));
+  }
+
+  public static Path getCheckpoint(Snapshot snapshot) {
+    return Path.of(snapshot.getPath(), CHECKPOINT_DIRECTORY);
+  }
+
+  /** Returns the names of the checkpoint's files, relative to {@code snapshot}. */
+  public static Set<String> listCheckpointFiles(Snapshot snapshot) throws IOException {
+    return MoreFiles.listFiles(getCheckpoint(snapshot)).stream()
+        .map(file -> CHECKPOINT_DIRECTORY + "/" + file.getFileName())
+        .collect(Collectors.toSet());
+  }
+
+  private void reportCorruption(Exception cause) {
+    failureHandler.accept(
+        new StorageException("The snapshot in " + directory + " is corrupt", cause));
+  }
+}
