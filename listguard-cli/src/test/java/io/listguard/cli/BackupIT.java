@@ -72,6 +72,7 @@ class BackupIT {
       int laterJob = (finishedJobCount.get() / 4 + 3) * 4;
       awaitCopy(client, laterJob);
       assertThat(load).isNotDone();
+      String laterToken = runCommand(old, "token", "create", "later", "--admin", "/").strip();
       for (ClusterProcess node : old.getProcesses(ProcessRole.INDEX)) {
         node.kill();
       }
@@ -81,14 +82,25 @@ class BackupIT {
               ListGuardClient.builder()
                   .environment(restored.getEnvironment())
                   .token(token)
+                  .build();
+          var admin = ListGuardClient.builder().environment(restored.getEnvironment()).build();
+          var unlisted =
+              ListGuardClient.builder()
+                  .environment(restored.getEnvironment())
+                  .token(laterToken)
                   .build()) {
-        assertThatThrownBy(() -> reader.list("/"))
+        assertThatThrownBy(() -> admin.list("/")).hasMessageContaining("Another ListGuard cluster");
+        assertThatThrownBy(() -> runCommand(restored, "backup", "bucket:"))
             .hasMessageContaining("Another ListGuard cluster");
+        assertThatThrownBy(() -> runCommand(restored, "protect", "--list"))
+            .hasMessageContaining("Another ListGuard cluster");
+
         assertThat(runCommand(restored, "restore", "--take-over", backup))
             .contains("added " + getOutputPath(laterJob, 0) + "\n");
         assertThat(runCommand(restored, "token", "list"))
             .contains("reader")
             .doesNotContain("gateway");
+        assertThatThrownBy(() -> unlisted.list("/")).hasMessageContaining("token list");
         assertThat(runCommand(restored, "protect", "--list")).contains("/table");
         checkFiles(reader, earlierJobCount);
         runCommand(restored, "await-converged", "/");

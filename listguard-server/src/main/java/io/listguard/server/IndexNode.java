@@ -48,6 +48,7 @@ import io.listguard.server.rpc.AdmissionControl;
 import io.listguard.server.rpc.BoundedRequestParser;
 import io.listguard.server.rpc.EndpointAdvertiser;
 import io.listguard.server.rpc.OutageExplainer;
+import io.listguard.server.rpc.OwnershipCheck;
 import io.listguard.server.rpc.PathWatcher;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.PeerRequestCounter;
@@ -256,11 +257,13 @@ public final class IndexNode {
             next ->
                 new AccessControl(
                     tokens,
-                    admin.createHandler(
-                        backups.createHandler(
-                            watcher.createClientHandler(
-                                new AdmissionControl(
-                                    scheduler, scheduler.listRequestThreads(), next))))));
+                    new OwnershipCheck(
+                        services.getReconciler()::checkBucketOwnership,
+                        admin.createHandler(
+                            backups.createHandler(
+                                watcher.createClientHandler(
+                                    new AdmissionControl(
+                                        scheduler, scheduler.listRequestThreads(), next)))))));
     RpcServer clientServer =
         startClientServer(
             scheduler.clientLoops,

@@ -34,17 +34,18 @@ public record AccessControl(TokenRegistry tokens, RequestHandler next) implement
       }
       return tokens.readTokens().thenCompose(unused -> handle(principal, request));
     }
-    checkAccess(principal, request.message());
+    CompletableFuture<Void> access = checkAccess(principal, request.message());
     Principal s3Client = request.message().getS3Client();
     if (!s3Client.getTokenId().isEmpty()) {
-      Rights.checkGateway(principal);
-      checkAccess(s3Client, request.message());
+      access =
+          access
+              .thenRun(() -> Rights.checkGateway(principal))
+              .thenCompose(unused -> checkAccess(s3Client, request.message()));
     }
-    return next.handle(principal, request);
+    return access.thenCompose(unused -> next.handle(principal, request));
   }
 
-  private void checkAccess(Principal principal, Request request) {
-    tokens.checkValid(principal);
-    Rights.checkRequest(principal, request);
+  private CompletableFuture<Void> checkAccess(Principal principal, Request request) {
+    return tokens.verifyToken(principal).thenRun(() -> Rights.checkRequest(principal, request));
   }
 }

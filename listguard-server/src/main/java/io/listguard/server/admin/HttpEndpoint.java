@@ -85,27 +85,27 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
                       reason.isEmpty()
                           ? createText(HttpResponseStatus.OK, "ready")
                           : createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "not ready"));
-      case "/metrics" -> {
-        authorizeRequest(request);
-        yield completedFuture(
-            createResponse(HttpResponseStatus.OK, "text/plain; version=0.0.4", metrics.scrape()));
-      }
-      case "/" -> {
-        authorizeRequest(request);
-        yield status
-            .getClusterStatus(/* includeSurvey= */ true)
-            .thenApply(StatusPage::renderPage)
-            .thenApply(page -> createResponse(HttpResponseStatus.OK, "text/html", page));
-      }
+      case "/metrics" ->
+          authorizeRequest(request)
+              .thenApply(
+                  unused ->
+                      createResponse(
+                          HttpResponseStatus.OK, "text/plain; version=0.0.4", metrics.scrape()));
+      case "/" ->
+          authorizeRequest(request)
+              .thenCompose(unused -> status.getClusterStatus(/* includeSurvey= */ true))
+              .thenApply(StatusPage::renderPage)
+              .thenApply(page -> createResponse(HttpResponseStatus.OK, "text/html", page));
       default -> completedFuture(createText(HttpResponseStatus.NOT_FOUND, "No such page"));
     };
   }
 
-  private void authorizeRequest(HttpRequest request) {
+  private CompletableFuture<Void> authorizeRequest(HttpRequest request) {
     Principal principal =
         signer.verifyToken(extractToken(request.headers().get(HttpHeaderNames.AUTHORIZATION, "")));
-    tokens.checkValid(principal);
-    Rights.checkRequest(principal, StatusCollector.NODE_STATUS_REQUEST);
+    return tokens
+        .verifyToken(principal)
+        .thenRun(() -> Rights.checkRequest(principal, StatusCollector.NODE_STATUS_REQUEST));
   }
 
   /** Accepts a bearer token, or for browsers the token as the password of any user. */
@@ -128,6 +128,10 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
     if (refusal.getCode() == ErrorCode.PERMISSION_DENIED) {
       return createText(HttpResponseStatus.FORBIDDEN, message);
     }
+    if (refusal.getCode() != ErrorCode.UNAUTHENTICATED) {
+      return createText(HttpResponseStatus.SERVICE_UNAVAILABLE, message);
+    }
+
     FullHttpResponse response = createText(HttpResponseStatus.UNAUTHORIZED, message);
     response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"ListGuard\"");
     return response;

@@ -1,6 +1,7 @@
 package io.listguard.server.admin;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The issued and revoked tokens, kept in one index row of which each node caches the revocations.
  *
- * <p>Revocations only grow.
+ * <p>Revocations only grow. A signed token that the row does not list, such as one that was issued
+ * after the backup of a restored cluster, is invalid, because it could not be revoked.
  */
 public final class TokenRegistry {
   private static final int PARTITION = 0;
@@ -49,6 +51,9 @@ public final class TokenRegistry {
   private final TokenSigner signer;
   private volatile @Nullable ImmutableSet<String> revokedIds;
 
+  // Concurrent reads can leave an older list here, so a token that it lacks causes another read.
+  private volatile ImmutableSet<String> listedIds = ImmutableSet.of();
+
   public TokenRegistry(Index index, TokenSigner signer) {
     this.index = index;
     this.signer = signer;
@@ -58,8 +63,30 @@ public final class TokenRegistry {
     return revokedIds != null;
   }
 
-  /** Throws {@code UNAUTHENTICATED} if the token has expired or is known to be revoked. */
-  void checkValid(Principal principal) {
+  /**
+   * Fails with {@code UNAUTHENTICATED} if the token has expired, is revoked or is not listed. Until
+   * {@link #isLoaded}, it checks only the expiry.
+   */
+  CompletableFuture<Void> verifyToken(Principal principal) {
+    checkValid(principal);
+    if (listedIds.contains(principal.getTokenId()) || principal.getIndexNode() || !isLoaded()) {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    return readTokens()
+        .thenAccept(
+            tokens -> {
+              checkValid(principal);
+              if (findActive(tokens.toBuilder(), principal.getTokenId()) < 0) {
+                throw new RequestException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "Token '%s' is not in this cluster's token list. A restore keeps only the tokens of its backup"
+                        .formatted(principal.getName()));
+              }
+            });
+  }
+
+  private void checkValid(Principal principal) {
     if (hasExpired(principal, Duration.ZERO)) {
       throw new RequestException(
           ErrorCode.UNAUTHENTICATED,
@@ -103,6 +130,7 @@ public final class TokenRegistry {
     if (known == null || known.size() < tokens.getRevokedIdsCount()) {
       revokedIds = ImmutableSet.copyOf(tokens.getRevokedIdsList());
     }
+    listedIds = ImmutableSet.copyOf(Lists.transform(tokens.getActiveList(), Principal::getTokenId));
     return tokens;
   }
 

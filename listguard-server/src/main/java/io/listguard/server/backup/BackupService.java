@@ -86,10 +86,15 @@ public final class BackupService {
       case BEGIN_RESTORE ->
           reconciler.beginRestore(request.getBeginRestore()).thenApply(response::setTakeover);
       case RESTORE_TOKENS ->
-          tokens.importTokens(request.getRestoreTokens()).thenApply(unused -> response);
+          reconciler
+              .requireUnfinishedRestore()
+              .thenCompose(unused -> tokens.importTokens(request.getRestoreTokens()))
+              .thenApply(unused -> response);
       case RESTORE_PROTECTED_PATHS ->
-          protectedPaths
-              .restorePaths(request.getRestoreProtectedPaths())
+          reconciler
+              .requireUnfinishedRestore()
+              .thenCompose(
+                  unused -> protectedPaths.restorePaths(request.getRestoreProtectedPaths()))
               .thenApply(unused -> response);
       case WRITE_PAGE ->
           reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);

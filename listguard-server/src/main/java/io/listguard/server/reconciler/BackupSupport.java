@@ -78,6 +78,10 @@ public final class BackupSupport {
     return takeover.beginRestore(backupId);
   }
 
+  public CompletableFuture<Void> requireUnfinishedRestore() {
+    return takeover.requireUnfinishedRestore();
+  }
+
   public CompletableFuture<Long> finishRestore() {
     return takeover.finishRestore();
   }
