@@ -20,13 +20,9 @@ final class BufferedWriter implements S3Backend.ObjectWriter {
     this.publisher = publisher;
   }
 
-  synchronized void reserve(long byteCount) {
+  private synchronized void reserve(long byteCount) {
     budget.resize(reservedBytes, byteCount);
     reservedBytes = byteCount;
-  }
-
-  ByteString getContent() {
-    return content;
   }
 
   @Override

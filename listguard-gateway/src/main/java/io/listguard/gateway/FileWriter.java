@@ -1,73 +1,91 @@
 package io.listguard.gateway;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
-import io.listguard.client.CreateOptions;
-import io.listguard.client.FileInfo;
-import io.listguard.client.ListGuardClient;
+import io.listguard.client.StagedObject;
 import io.listguard.client.Upload;
 import io.listguard.common.Futures;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Backend;
+import io.listguard.s3api.S3Exception;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Writes a small file with one call, and streams a large one. */
+/** Streams a file to a staging key, and changes nothing in the namespace before its commit. */
 final class FileWriter implements S3Backend.ObjectWriter {
-  private static final int MAX_BUFFERED_BYTES = 8 << 20;
-  private static final long STREAM_BYTES =
-      MAX_BUFFERED_BYTES + 4L * ClientBuilder.DEFAULT_PART_SIZE;
+  /** A stream's four parts, and the previous buffer while its first part grows. */
+  private static final long MAX_STREAM_BYTES = 9L * ClientBuilder.DEFAULT_PART_SIZE / 2;
 
-  private final Supplier<CompletableFuture<Upload>> streamOpener;
-  private final BufferedWriter buffer;
-  private @Nullable CompletableFuture<Upload> stream;
+  private final Upload upload;
+  private final BufferBudget budget;
+  private final Function<StagedObject, CompletableFuture<String>> publisher;
 
-  FileWriter(ListGuardClient client, BufferBudget budget, String path, CreateOptions options) {
-    streamOpener = () -> client.createAsync(path, options);
-    buffer =
-        new BufferedWriter(
-            budget, content -> client.putAsync(path, content, options).thenApply(FileInfo::etag));
+  @SuppressWarnings("deprecation") // An ETag is an MD5.
+  private final Hasher md5 = Hashing.md5().newHasher();
+
+  private long length;
+  private long reservedBytes;
+  private boolean ended;
+
+  FileWriter(
+      Upload upload,
+      BufferBudget budget,
+      Function<StagedObject, CompletableFuture<String>> publisher) {
+    this.upload = upload;
+    this.budget = budget;
+    this.publisher = publisher;
+  }
+
+  private synchronized void reserveMemory(long byteCount) {
+    budget.resize(reservedBytes, byteCount);
+    reservedBytes = byteCount;
   }
 
   @Override
   public CompletableFuture<Void> write(ByteBuffer bytes) {
-    if (stream == null) {
-      if (buffer.getContent().size() < MAX_BUFFERED_BYTES) {
-        return buffer.write(bytes);
-      }
-      buffer.reserve(STREAM_BYTES);
-      stream =
-          streamOpener
-              .get()
-              .thenCompose(
-                  upload ->
-                      upload
-                          .write(buffer.getContent().asReadOnlyByteBuffer())
-                          .thenApply(unused -> upload));
-    }
-    return useStream(upload -> upload.write(bytes));
-  }
-
-  private <T> CompletableFuture<T> useStream(Function<Upload, CompletableFuture<T>> action) {
-    return GatewayErrors.translate(() -> Objects.requireNonNull(stream).thenCompose(action));
+    length += bytes.remaining();
+    reserveMemory(Math.min(2 * length, MAX_STREAM_BYTES));
+    md5.putBytes(bytes.duplicate());
+    return GatewayErrors.translate(() -> upload.write(bytes));
   }
 
   @Override
   public CompletableFuture<String> commit() {
-    return stream == null
-        ? buffer.commit()
-        : useStream(Upload::commitAtPath)
-            .thenApply(FileInfo::etag)
-            .whenComplete((etag, failure) -> buffer.abort());
+    ended = true;
+    CompletableFuture<String> committed =
+        upload
+            .stageAsync()
+            .whenComplete((object, failure) -> reserveMemory(0))
+            .thenApply(this::setPublicEtag)
+            .thenCompose(publisher);
+    return GatewayErrors.translate(
+        () ->
+            GatewayErrors.ignore(committed, ErrorCode.LEASE_EXPIRED)
+                .thenApply(
+                    etag ->
+                        etag.orElseThrow(
+                            () ->
+                                new S3Exception(
+                                    S3Exception.Code.SERVICE_UNAVAILABLE,
+                                    "The upload lease has expired; repeat the request"))));
+  }
+
+  /** The client sent one part, so it must not get the ETag of a multipart upload. */
+  private StagedObject setPublicEtag(StagedObject object) {
+    return length > ClientBuilder.DEFAULT_PART_SIZE
+        ? new StagedObject(
+            object.key(), length, object.etag(), /* commitToken= */ 0, md5.hash().toString())
+        : object;
   }
 
   @Override
   public void abort() {
-    buffer.abort();
-    if (stream != null) {
-      Futures.addCallback(useStream(Upload::abort), unused -> {}, unused -> {});
+    if (!ended) {
+      ended = true;
+      // The parts in flight keep their buffers until the abort completes.
+      Futures.addCallback(upload.abort(), unused -> reserveMemory(0), failure -> reserveMemory(0));
     }
   }
 }

@@ -49,6 +49,7 @@ public final class Gateway {
             new BufferBudget(settings.get(GatewaySettings.BUFFER_LIMIT)),
             config.region(),
             settings.get(GatewaySettings.BUCKET_OWNER));
+    bucket.startStallMonitor();
     HostAndPort address = settings.get(GatewaySettings.ADDRESS);
     HashFunction uploadIdHmac =
         Hashing.hmacSha256(settings.get(GatewaySettings.TOKEN).getBytes(UTF_8));

@@ -25,6 +25,7 @@ import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Exception;
 import io.listguard.s3api.S3Operation;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,8 @@ final class GatewayBucket implements S3Backend {
   private final BufferBudget budget;
   private final UserAccess access;
   private final ListingPrefetcher prefetcher;
+  private final StallMonitor stalls;
+  private final @Nullable RequestGuard requestGuard;
 
   GatewayBucket(
       ListGuardClient client,
@@ -92,17 +95,72 @@ final class GatewayBucket implements S3Backend {
     this.budget = budget;
     this.prefetcher = new ListingPrefetcher();
     this.access = UserAccess.SHARED;
+    this.stalls = new StallMonitor(scheduler, client.getGatewayClient());
+    this.requestGuard = null;
   }
 
   /** Creates the view of {@code origin} for one user. */
   GatewayBucket(GatewayBucket origin, UserAccess access) {
+    this(origin, access, origin.client.createViewFor(access.user()), null);
+  }
+
+  private GatewayBucket(
+      GatewayBucket origin,
+      UserAccess access,
+      ListGuardClient client,
+      @Nullable RequestGuard requestGuard) {
     this.access = access;
-    client = origin.client.createViewFor(access.user());
+    this.client = client;
+    this.requestGuard = requestGuard;
+    stalls = origin.stalls;
     uploads = origin.uploads.withClient(client);
     properties = origin.properties;
     scheduler = origin.scheduler;
     budget = origin.budget;
     prefetcher = origin.prefetcher;
+  }
+
+  void startStallMonitor() {
+    stalls.startTimers();
+  }
+
+  @Override
+  public S3Backend beginMutation(MutationContext context) {
+    return switch (context.operation()) {
+      case PUT, COPY, COMPLETE_UPLOAD -> {
+        RequestGuard guard = createGuard(context);
+        if (isPath(context.key())) {
+          guard.scheduleRenewal(toPath(context.key()));
+        }
+        yield new GatewayBucket(this, access, client, guard);
+      }
+      case RENAME, DELETE, DELETE_OBJECTS ->
+          new GatewayBucket(this, access, client, createGuard(context));
+      default -> this;
+    };
+  }
+
+  @Override
+  public void resizeBuffer(long oldBytes, long newBytes) {
+    budget.resize(oldBytes, newBytes);
+  }
+
+  private RequestGuard createGuard(MutationContext context) {
+    return new RequestGuard(client, scheduler, stalls, context, access.user().getTokenId());
+  }
+
+  /** A call without {@link #beginMutation} is a request that arrives now. */
+  private RequestGuard getGuard(S3Operation operation, String key, WriteCondition condition) {
+    return requestGuard != null
+        ? requestGuard
+        : createGuard(
+            new MutationContext(
+                operation,
+                key,
+                !condition.equals(WriteCondition.NONE),
+                /* retryId= */ "",
+                Duration.ZERO,
+                new CompletableFuture<>()));
   }
 
   private NamespacePath toWritablePath(String key) {
@@ -120,7 +178,7 @@ final class GatewayBucket implements S3Backend {
     return access.verifyUpload(upload);
   }
 
-  private static NamespacePath toPath(String key) {
+  static NamespacePath toPath(String key) {
     try {
       if (("/" + key).contains("//")) {
         throw new S3Exception(
@@ -153,7 +211,14 @@ final class GatewayBucket implements S3Backend {
   @Override
   public <T> CompletableFuture<T> intercept(
       S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
-    return GatewayErrors.translate(request);
+    // A copy may read the key that it writes.
+    return GatewayErrors.translate(
+        operation == S3Operation.COPY && requestGuard != null
+            ? () ->
+                Objects.requireNonNull(requestGuard)
+                    .awaitTimestamp()
+                    .thenCompose(unused -> request.get())
+            : request);
   }
 
   @Override
@@ -203,12 +268,25 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<ObjectWriter> openWriter(
       String key, ObjectMetadata metadata, WriteCondition condition) {
-    String path = toWritablePath(key).toString();
+    NamespacePath path = toWritablePath(key);
     checkStorageClass(metadata);
+    checkDirectoryCondition(key, condition.expectedEtag());
+    RequestGuard guard = getGuard(S3Operation.PUT, key, condition);
+    var parents = new MissingParents(client, scheduler, path);
     if (!key.endsWith("/")) {
-      return CompletableFuture.completedFuture(
-          new FileWriter(
-              client, budget, path, toOptions(condition, MetadataEncoding.fromRequest(metadata))));
+      CreateOptions options = toOptions(condition, MetadataEncoding.fromRequest(metadata));
+      return client
+          .createUnboundAsync(path.toString(), options)
+          .thenApply(
+              upload ->
+                  new FileWriter(
+                      upload,
+                      budget,
+                      object ->
+                          guard.applyWrite(
+                              path,
+                              object.publicEtag(),
+                              guarded -> parents.commitFile(guarded, object, options))));
     }
     return CompletableFuture.completedFuture(
         new BufferedWriter(
@@ -217,22 +295,44 @@ final class GatewayBucket implements S3Backend {
               if (content.length > 0) {
                 throw createContentError(key);
               }
-              return createDirectory(toPath(key), condition)
-                  .thenApply(unused -> EMPTY_CONTENT_ETAG);
+              return guard.applyWrite(
+                  path,
+                  EMPTY_CONTENT_ETAG,
+                  guarded -> createDirectory(guarded, path, parents, condition));
             }));
   }
 
-  private CompletableFuture<Void> createDirectory(NamespacePath path, WriteCondition condition) {
-    if (condition.expectedEtag() != null) {
+  private CompletableFuture<String> createDirectory(
+      ListGuardClient guarded,
+      NamespacePath path,
+      MissingParents parents,
+      WriteCondition condition) {
+    return parents
+        .removeAfterFailure(
+            parents
+                .findMissing()
+                .thenCompose(
+                    unused -> guarded.createMarkerAsync(path.toString(), condition.expectAbsent())))
+        // The directory may have existed.
+        .thenCompose(
+            unused ->
+                client
+                    .getGatewayClient()
+                    .recordChange(path.toString(), /* removed= */ false)
+                    .exceptionally(GatewayErrors::throwAfterEffect))
+        .thenApply(unused -> EMPTY_CONTENT_ETAG);
+  }
+
+  private static void checkDirectoryCondition(String key, @Nullable String expectedEtag) {
+    if (key.endsWith("/") && expectedEtag != null) {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED, "A directory does not support If-Match");
     }
-    return client.createMarkerAsync(path.toString(), condition.expectAbsent());
   }
 
   static CreateOptions toOptions(WriteCondition condition, ObjectMetadata metadata) {
     return new CreateOptions(
-        !condition.expectAbsent(), condition.expectedEtag(), /* createParents= */ true, metadata);
+        !condition.expectAbsent(), condition.expectedEtag(), /* createParents= */ false, metadata);
   }
 
   private static void checkStorageClass(ObjectMetadata metadata) {
@@ -258,6 +358,7 @@ final class GatewayBucket implements S3Backend {
   public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
       List<DeleteTarget> targets) {
     var deletion = new ObjectDeletion(client, scheduler, /* keptDepth= */ 0);
+    RequestGuard guard = getGuard(S3Operation.DELETE_OBJECTS, "", WriteCondition.NONE);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     List<CompletableFuture<Void>> conditional = new ArrayList<>();
     for (DeleteTarget target : targets) {
@@ -265,15 +366,14 @@ final class GatewayBucket implements S3Backend {
       String expectedEtag = target.expectedEtag();
       if (expectedEtag != null) {
         results.add(
-            GatewayErrors.translate(() -> deleteIfMatch(key, expectedEtag))
-                .thenAccept(path -> deletion.addParent(path, /* missing= */ false)));
+            GatewayErrors.translate(() -> deleteIfMatch(key, expectedEtag, guard, deletion)));
         conditional.add(results.get(results.size() - 1));
         continue;
       }
       DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;
       results.add(
           isPath(key)
-              ? deletion.addTarget(toPath(key), mode)
+              ? deletion.addTarget(toPath(key), mode, guard)
               : CompletableFuture.completedFuture(null));
     }
     // The conditional deletes add their parents first.
@@ -283,11 +383,9 @@ final class GatewayBucket implements S3Backend {
         .thenApply(unused -> results);
   }
 
-  private CompletableFuture<NamespacePath> deleteIfMatch(String key, String expectedEtag) {
-    if (key.endsWith("/")) {
-      throw new S3Exception(
-          S3Exception.Code.NOT_IMPLEMENTED, "A directory does not support If-Match");
-    }
+  private CompletableFuture<Void> deleteIfMatch(
+      String key, String expectedEtag, RequestGuard guard, ObjectDeletion deletion) {
+    checkDirectoryCondition(key, expectedEtag);
     Supplier<S3Exception> missing =
         () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key);
     if (!isPath(key)) {
@@ -298,21 +396,28 @@ final class GatewayBucket implements S3Backend {
             ? new Batch().delete("/" + key, DeleteMode.FILE)
             : new Batch().deleteIfMatch("/" + key, expectedEtag);
     return GatewayErrors.ignore(
-            client.applyAsync(delete).thenApply(unused -> toPath(key)),
+            guard.applyDelete(
+                key,
+                /* conditional= */ true,
+                guarded -> guarded.applyAsync(delete).thenApply(unused -> true)),
+            ErrorCode.NOT_FOUND,
             ErrorCode.IS_A_DIRECTORY,
             ErrorCode.NOT_A_DIRECTORY)
-        .thenApply(path -> path.orElseThrow(missing));
+        .thenAccept(
+            deleted -> {
+              deletion.addParent(toPath(key));
+              if (deleted.isEmpty()) {
+                throw missing.get();
+              }
+            });
   }
 
   @Override
   public CompletableFuture<Void> renameObject(
       String sourceKey, String key, WriteCondition condition) {
-    var rename =
-        new ObjectRename(
-            client, scheduler, toPath(sourceKey), toPath(key), !condition.expectAbsent());
-    return condition.expectedEtag() == null
-        ? rename.renameObject()
-        : rename.replaceIfMatch(condition.expectedEtag());
+    checkDirectoryCondition(key, condition.expectedEtag());
+    return new ObjectRename(client, scheduler, sourceKey, key, condition)
+        .renameObject(getGuard(S3Operation.RENAME, key, condition));
   }
 
   @Override
@@ -343,7 +448,12 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<String> completeUpload(
       MultipartUpload upload, List<UploadedPart> parts, WriteCondition condition) {
-    return uploads.completeUpload(authorizeUpload(upload), parts, condition, OptionalLong.empty());
+    return uploads.completeUpload(
+        authorizeUpload(upload),
+        parts,
+        condition,
+        OptionalLong.empty(),
+        getGuard(S3Operation.COMPLETE_UPLOAD, upload.key(), condition));
   }
 
   @Override
@@ -353,7 +463,11 @@ final class GatewayBucket implements S3Backend {
       WriteCondition condition,
       long expectedLength) {
     return uploads.completeUpload(
-        authorizeUpload(upload), parts, condition, OptionalLong.of(expectedLength));
+        authorizeUpload(upload),
+        parts,
+        condition,
+        OptionalLong.of(expectedLength),
+        getGuard(S3Operation.COMPLETE_UPLOAD, upload.key(), condition));
   }
 
   @Override

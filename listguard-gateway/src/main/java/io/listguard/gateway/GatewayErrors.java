@@ -4,6 +4,7 @@ import io.listguard.client.ListGuardException;
 import io.listguard.client.NotAppliedException;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Exception;
 import io.listguard.s3api.S3Exception.Code;
@@ -28,6 +29,13 @@ final class GatewayErrors {
                       : getCode(failure.getCode());
               throw new S3Exception(code, String.valueOf(failure.getMessage()));
             });
+    result =
+        Futures.recover(
+            result,
+            RequestException.class,
+            failure -> {
+              throw new S3Exception(getCode(failure.getCode()), failure.getFailure().getMessage());
+            });
     return Futures.recover(
         result,
         ObjectStoreException.class,
@@ -50,6 +58,20 @@ final class GatewayErrors {
   /** Returns whether {@code call} failed with {@code NOT_FOUND}, and passes on other failures. */
   static CompletableFuture<Boolean> isNotFound(CompletableFuture<?> call) {
     return ignore(call.thenApply(unused -> true), ErrorCode.NOT_FOUND).thenApply(Optional::isEmpty);
+  }
+
+  /** Returns whether {@code failure} has a status below 500, which a client does not retry. */
+  static boolean isClientError(Exception failure) {
+    return failure instanceof NotAppliedException refusal
+        ? getCode(refusal.getCode()).getHttpStatus() < 500
+        : failure instanceof S3Exception error && error.getCode().getHttpStatus() < 500;
+  }
+
+  /** Reports the failure of a step that follows a request's effect, so that it is no refusal. */
+  static Void throwAfterEffect(Throwable failure) {
+    throw new S3Exception(
+        Code.INTERNAL_ERROR,
+        "The request may have been applied; repeat it: " + Futures.unwrap(failure).getMessage());
   }
 
   private static Code getCode(ErrorCode code) {

@@ -13,7 +13,6 @@ import io.listguard.s3api.S3Exception;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -25,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * expect a prefix to disappear with its last object.
  *
  * <p>Invariant: a directory is tried once, after all deletes under it have ended. A request
- * succeeds only if it leaves no empty parent that it may delete. A missing path counts as deleted
- * if the index has recently removed it, because an earlier attempt of the request may have stopped
- * between two levels. Any other missing path leaves its parent, which may be a directory marker. A
- * parent also stays if an S3 client or another producer wrote its marker.
+ * succeeds only if it leaves no empty parent that it may delete. A parent is deleted only if the
+ * index has recently removed the path from it, perhaps for an earlier attempt of the request that
+ * stopped between two levels. Any other parent may be a directory marker, or have been created
+ * again. A parent also stays if an S3 client or another producer wrote its marker.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;
@@ -42,11 +41,11 @@ final class ObjectDeletion {
   private final ConcurrencyLimiter limiter;
   private final NavigableMap<Integer, Map<Target, CompletableFuture<Void>>> resultsByDepth =
       new ConcurrentSkipListMap<>();
-  private final Set<Target> namedTargets = ConcurrentHashMap.newKeySet();
-  private final Set<Target> emptiedParents = ConcurrentHashMap.newKeySet();
+  private final Map<Target, RequestGuard> namedTargets = new ConcurrentHashMap<>();
   private final Multimap<Target, String> missingChildNames =
       Multimaps.synchronizedMultimap(LinkedHashMultimap.create());
   private final int keptDepth;
+  private boolean requiresRemovedChild = true;
   private volatile @Nullable S3Exception parentFailure;
 
   /** A path with at most {@code keptDepth} components is never deleted. */
@@ -57,9 +56,9 @@ final class ObjectDeletion {
   }
 
   /** Returns the result that {@link #deleteAll} completes. A missing target is no failure. */
-  CompletableFuture<Void> addTarget(NamespacePath path, DeleteMode mode) {
+  CompletableFuture<Void> addTarget(NamespacePath path, DeleteMode mode, RequestGuard guard) {
     var target = new Target(path, mode);
-    namedTargets.add(target);
+    namedTargets.put(target, guard);
     return getOrCreateResult(target);
   }
 
@@ -72,19 +71,24 @@ final class ObjectDeletion {
             .computeIfAbsent(target, unused -> new CompletableFuture<>());
   }
 
+  /** Deletes the parent of {@code removedPath} if it is empty, and so on towards the root. */
+  void addParent(NamespacePath removedPath) {
+    missingChildNames.put(
+        new Target(removedPath.getParent(), DeleteMode.EMPTY_DIRECTORY), removedPath.getName());
+    addDirectory(removedPath.getParent());
+  }
+
   /**
-   * Deletes the parent of {@code removedPath} if it is empty, and so on towards the root.
-   *
-   * @param missing whether this request found {@code removedPath} absent
+   * Deletes the empty parents that were created for {@code path}, of which the deepest may be
+   * missing.
    */
-  void addParent(NamespacePath removedPath, boolean missing) {
-    NamespacePath parent = removedPath.getParent();
+  void addUnusedParents(NamespacePath path) {
+    requiresRemovedChild = false;
+    addDirectory(path.getParent());
+  }
+
+  private void addDirectory(NamespacePath parent) {
     var target = new Target(parent, DeleteMode.EMPTY_DIRECTORY);
-    if (missing) {
-      missingChildNames.put(target, removedPath.getName());
-    } else {
-      emptiedParents.add(target);
-    }
     Futures.addCallback(
         getOrCreateResult(target),
         unused -> {},
@@ -138,37 +142,55 @@ final class ObjectDeletion {
    * A concurrent request may have deleted the last child, and left the directory for its marker,
    * after this request found that child. So the directory is tried once more.
    */
-  private CompletableFuture<Boolean> deleteMarker(String path) {
-    return client
-        .deleteObjectAsync(path + "/")
+  private CompletableFuture<Boolean> deleteMarker(NamespacePath path, RequestGuard guard) {
+    return deleteKey(path.toKey() + "/", guard)
         .thenCompose(
             deleted ->
                 deleted
-                    ? GatewayErrors.isNotFound(client.deleteEmptiedDirectoryAsync(path, List.of()))
+                    ? GatewayErrors.isNotFound(
+                            client.deleteEmptiedDirectoryAsync(path.toString(), List.of()))
                         .thenApply(unused -> true)
                     : CompletableFuture.completedFuture(false));
   }
 
+  /** Returns whether {@code key} existed. Only the delete of a file is sure to change an entry. */
+  private CompletableFuture<Boolean> deleteKey(String key, RequestGuard guard) {
+    return guard.applyDelete(
+        key,
+        /* conditional= */ false,
+        guarded ->
+            guarded
+                .deleteObjectAsync("/" + key)
+                .thenCompose(
+                    deleted ->
+                        deleted && !key.endsWith("/")
+                            ? CompletableFuture.completedFuture(true)
+                            : client
+                                .getGatewayClient()
+                                .recordChange("/" + key, /* removed= */ true)
+                                .exceptionally(GatewayErrors::throwAfterEffect)
+                                .thenApply(unused -> deleted)));
+  }
+
   private CompletableFuture<Void> deleteTarget(Target target) {
-    String path = target.path().toString();
+    NamespacePath path = target.path();
+    RequestGuard guard = namedTargets.get(target);
     CompletableFuture<Boolean> isMissing =
-        namedTargets.contains(target)
+        guard != null
             ? (target.mode() == DeleteMode.FILE
-                    ? client.deleteObjectAsync(path)
-                    : deleteMarker(path))
+                    ? deleteKey(path.toKey(), guard)
+                    : deleteMarker(path, guard))
                 .thenApply(deleted -> !deleted)
             : GatewayErrors.isNotFound(
                 client.deleteEmptiedDirectoryAsync(
-                    path,
-                    emptiedParents.contains(target)
-                        ? List.of()
-                        : missingChildNames.removeAll(target)));
+                    path.toString(),
+                    requiresRemovedChild ? missingChildNames.removeAll(target) : List.of()));
     return GatewayErrors.ignore(
             isMissing,
             ErrorCode.NOT_A_DIRECTORY,
             ErrorCode.IS_A_DIRECTORY,
             ErrorCode.DIRECTORY_NOT_EMPTY,
             ErrorCode.PRECONDITION_FAILED)
-        .thenAccept(absent -> absent.ifPresent(missing -> addParent(target.path(), missing)));
+        .thenAccept(absent -> absent.ifPresent(unused -> addParent(path)));
   }
 }

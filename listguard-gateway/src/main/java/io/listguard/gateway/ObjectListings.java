@@ -17,6 +17,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.CommonPrefixes;
+import io.listguard.s3api.S3Exception;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,7 +116,19 @@ final class ObjectListings {
             ErrorCode.NOT_FOUND,
             ErrorCode.NOT_A_DIRECTORY)
         .thenApply(
-            page -> page.isPresent() && !page.get().isFile() && addPage(page.get(), grouping));
+            page -> {
+              if (page.isPresent() && !page.get().isFile()) {
+                return addPage(page.get(), grouping);
+              }
+              if (indexToken != null) {
+                throw new S3Exception(
+                    S3Exception.Code.INVALID_REQUEST,
+                    "The snapshot of '"
+                        + directoryKey
+                        + "' can no longer be read; start the listing again");
+              }
+              return false;
+            });
   }
 
   private boolean addPage(Listing page, boolean grouping) {

@@ -1,10 +1,11 @@
 package io.listguard.gateway;
 
 import io.listguard.client.Batch;
+import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
-import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.s3api.S3Backend.WriteCondition;
 import io.listguard.s3api.S3Exception;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,99 +16,90 @@ final class ObjectRename {
 
   private final ListGuardClient client;
   private final Executor executor;
+  private final String sourceKey;
+  private final String destinationKey;
   private final NamespacePath source;
   private final NamespacePath destination;
-  private final boolean overwrite;
+  private final WriteCondition condition;
+  private final MissingParents parents;
   private int attemptCount;
-
-  /** The destination's parents up to this depth were not created by this rename. */
-  private int minExistingDepth = Integer.MAX_VALUE;
 
   ObjectRename(
       ListGuardClient client,
       Executor executor,
-      NamespacePath source,
-      NamespacePath destination,
-      boolean overwrite) {
+      String sourceKey,
+      String destinationKey,
+      WriteCondition condition) {
     this.client = client;
-    this.source = source;
-    this.destination = destination;
-    this.overwrite = overwrite;
     this.executor = executor;
+    this.sourceKey = sourceKey;
+    this.destinationKey = destinationKey;
+    this.source = GatewayBucket.toPath(sourceKey);
+    this.destination = GatewayBucket.toPath(destinationKey);
+    this.condition = condition;
+    this.parents = new MissingParents(client, executor, destination);
   }
 
-  CompletableFuture<Void> renameObject() {
+  CompletableFuture<Void> renameObject(RequestGuard guard) {
     CompletableFuture<Void> result =
-        Futures.repeatWhile(
-            () -> client.lookupAsync(source.toString()).thenCompose(unused -> attemptRename()));
+        guard.applyRename(
+            source,
+            destination,
+            guarded ->
+                parents.removeAfterFailure(
+                    Futures.repeatWhile(
+                        () ->
+                            client
+                                .lookupAsync(source.toString())
+                                .thenAccept(this::checkKind)
+                                .thenCompose(unused -> attemptRename(guarded)))));
+    // If the source is missing, an earlier attempt may have stopped before it removed the parents.
     return GatewayErrors.isNotFound(result)
         .thenCompose(
-            sourceMissing ->
-                (sourceMissing
-                        ? removeParents(destination, /* missing= */ false, minExistingDepth)
-                        : result)
-                    .thenCompose(
-                        unused -> removeParents(source, sourceMissing, /* keptDepth= */ 0)))
+            unused -> {
+              var deletion = new ObjectDeletion(client, executor, /* keptDepth= */ 0);
+              deletion.addParent(source);
+              return deletion.deleteAll();
+            })
         .thenCompose(unused -> result);
   }
 
-  /** Replaces the destination, in one batch, if it is a file with {@code expectedEtag}. */
-  CompletableFuture<Void> replaceIfMatch(String expectedEtag) {
-    Batch batch =
-        new Batch()
-            .deleteIfMatch(destination.toString(), expectedEtag)
-            .rename(source.toString(), destination.toString(), overwrite);
-    return client
-        .applyAsync(batch)
-        .thenCompose(unused -> removeParents(source, /* missing= */ false, /* keptDepth= */ 0));
+  /** The guard refuses the rename if the source is replaced after this check. */
+  private void checkKind(FileInfo found) {
+    if (!found.isDirectory() && sourceKey.endsWith("/")) {
+      throw new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + sourceKey);
+    }
+    if (!found.isDirectory() && destinationKey.endsWith("/")) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_REQUEST,
+          "The key '" + destinationKey + "' names a directory, but '" + sourceKey + "' is a file");
+    }
   }
 
   /** Returns whether another request has removed the source or the destination's empty parent. */
-  private CompletableFuture<Boolean> attemptRename() {
+  private CompletableFuture<Boolean> attemptRename(ListGuardClient guarded) {
     if (++attemptCount > MAX_ATTEMPT_COUNT) {
       throw new S3Exception(
           S3Exception.Code.SLOW_DOWN,
           "Concurrent requests removed %s %d times"
               .formatted(destination.getParent(), MAX_ATTEMPT_COUNT));
     }
-    return findExistingDepth(destination.getParent())
-        .thenCompose(
-            depth ->
-                GatewayErrors.isNotFound(
-                    createParents(depth)
-                        .thenCompose(
-                            unused ->
-                                client.renameAsync(
-                                    source.toString(), destination.toString(), overwrite))));
-  }
-
-  private CompletableFuture<Integer> findExistingDepth(NamespacePath path) {
-    if (path.isRoot()) {
-      return CompletableFuture.completedFuture(0);
+    Batch batch =
+        new Batch().rename(source.toString(), destination.toString(), !condition.expectAbsent());
+    String expectedEtag = condition.expectedEtag();
+    if (expectedEtag != null) {
+      return guarded
+          .applyAsync(batch.deleteIfMatch(destination.toString(), expectedEtag))
+          .thenApply(unused -> false);
     }
-    // An ancestor that the gateway may not read is one that it cannot create or delete either.
-    return GatewayErrors.ignore(
-            GatewayErrors.isNotFound(client.lookupAsync(path.toString())),
-            ErrorCode.PERMISSION_DENIED)
-        .thenCompose(
-            missing ->
-                missing.orElse(false)
-                    ? findExistingDepth(path.getParent())
-                    : CompletableFuture.completedFuture(path.getNames().size()));
-  }
-
-  private CompletableFuture<Void> createParents(int existingDepth) {
-    minExistingDepth = Math.min(minExistingDepth, existingDepth);
-    NamespacePath parent = destination.getParent();
-    return existingDepth == parent.getNames().size()
-        ? CompletableFuture.completedFuture(null)
-        : client.createDirectoriesAsync(parent.toString());
-  }
-
-  private CompletableFuture<Void> removeParents(
-      NamespacePath path, boolean missing, int keptDepth) {
-    var deletion = new ObjectDeletion(client, executor, keptDepth);
-    deletion.addParent(path, missing);
-    return deletion.deleteAll();
+    return GatewayErrors.isNotFound(
+        parents
+            .findMissing()
+            .thenCompose(
+                missing ->
+                    missing
+                        ? guarded.createDirectoriesAsync(destination.getParent().toString())
+                        : CompletableFuture.completedFuture(null))
+            .thenCompose(unused -> guarded.applyAsync(batch)));
   }
 }

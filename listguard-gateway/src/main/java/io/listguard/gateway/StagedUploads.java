@@ -3,9 +3,11 @@ package io.listguard.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.NotAppliedException;
+import io.listguard.client.OutcomeUnknownException;
 import io.listguard.client.StagedObject;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -15,6 +17,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.UploadedPart;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Exception;
@@ -22,9 +25,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * A multipart upload is the store's own upload to a staging key, which the upload id names, so any
@@ -85,7 +90,13 @@ final class StagedUploads {
 
   CompletableFuture<Void> abortUpload(MultipartUpload upload) {
     MultipartUpload staged = UploadId.parse(upload).staged();
-    return store.abortUpload(staged, null).thenRun(() -> stopRenewal(staged.key()));
+    return endLease(staged.key()).thenCompose(unused -> store.abortUpload(staged, null));
+  }
+
+  /** Rules out a later commit, and ends the renewals of the gateway that began the upload. */
+  private CompletableFuture<Void> endLease(String stagingKey) {
+    stopRenewal(stagingKey);
+    return client.getGatewayClient().revokeStagingKey(stagingKey);
   }
 
   private void stopRenewal(String stagingKey) {
@@ -99,45 +110,62 @@ final class StagedUploads {
       MultipartUpload upload,
       List<UploadedPart> parts,
       S3Backend.WriteCondition condition,
-      OptionalLong expectedLength) {
+      OptionalLong expectedLength,
+      RequestGuard guard) {
     UploadId id = UploadId.parse(upload);
-    String path = "/" + upload.key();
+    NamespacePath path = GatewayBucket.toPath(upload.key());
     var hasher = Hashing.sha256().newHasher().putString(id.staged().key(), UTF_8);
     parts.forEach(part -> hasher.putInt(part.partNumber()).putString(part.etag(), UTF_8));
     long token = hasher.hash().asLong();
-    CompletableFuture<FileInfo> committed =
-        assembleObject(id.staged(), parts)
-            .thenCompose(
-                head -> {
-                  long length = head.summary().size();
-                  if (expectedLength.orElse(length) != length) {
-                    throw new S3Exception(
-                        S3Exception.Code.INVALID_REQUEST,
-                        "The parts have " + length + " bytes, and not x-amz-mp-object-size");
-                  }
-                  return client.commitStagedAsync(
-                      path,
-                      new StagedObject(id.staged().key(), length, head.summary().etag(), token),
-                      GatewayBucket.toOptions(
-                          condition,
-                          head.metadata()
-                              .withHeaders(head.verbatimHeaders())
-                              .withHeaders(id.hiddenHeaders())));
-                });
-    return committed
-        .exceptionallyCompose(
-            failure ->
+    var parents = new MissingParents(client, scheduler, path);
+    CompletableFuture<String> committed =
+        guard.applyWrite(
+            path,
+            /* etag= */ "",
+            guarded ->
+                // An upload that has ended must not create the parents again.
                 client
-                    .findCommittedAsync(path, token)
+                    .getGatewayClient()
+                    .checkStagingKey(id.staged().key())
+                    .thenCompose(unused -> assembleObject(id.staged(), parts))
                     .thenCompose(
-                        file ->
-                            file.map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> translateSecondCommit(committed))))
-        .thenApply(
-            file -> {
-              stopRenewal(id.staged().key());
-              return file.etag();
-            });
+                        head -> {
+                          long length = head.summary().size();
+                          if (expectedLength.orElse(length) != length) {
+                            throw new S3Exception(
+                                S3Exception.Code.INVALID_REQUEST,
+                                "The parts have "
+                                    + length
+                                    + " bytes, and not x-amz-mp-object-size");
+                          }
+                          return parents.commitFile(
+                              guarded,
+                              new StagedObject(
+                                  id.staged().key(), length, head.summary().etag(), token),
+                              GatewayBucket.toOptions(
+                                  condition,
+                                  head.metadata()
+                                      .withHeaders(head.verbatimHeaders())
+                                      .withHeaders(id.hiddenHeaders())));
+                        }));
+    return Futures.recover(
+            committed,
+            Exception.class,
+            failure -> {
+              CompletableFuture<Optional<FileInfo>> lookup =
+                  client.findCommittedAsync(path.toString(), token);
+              // A failed lookup is a refusal, which must not replace an unknown outcome.
+              return (failure instanceof OutcomeUnknownException
+                      ? lookup.exceptionally(unused -> Optional.empty())
+                      : lookup)
+                  .thenCompose(
+                      file ->
+                          file.map(FileInfo::etag)
+                              .map(CompletableFuture::completedFuture)
+                              .orElseGet(() -> translateSecondCommit(committed)));
+            })
+        // The file is committed even if its lease is left to expire.
+        .thenCompose(etag -> endLease(id.staged().key()).handle((unused, failure) -> etag));
   }
 
   /** Nothing else writes the staging key, so an object there is that of an earlier completion. */
@@ -152,7 +180,7 @@ final class StagedUploads {
             switch (failure.getKind()) {
               case NO_SUCH_UPLOAD ->
                   Futures.recover(
-                      store.headObject(staged.key()),
+                      store.headObject(staged.key()).thenApply(head -> checkParts(head, parts)),
                       ObjectStoreException.class,
                       headFailure -> {
                         throw headFailure.isTransient() ? headFailure : failure;
@@ -167,8 +195,24 @@ final class StagedUploads {
             });
   }
 
-  private static CompletableFuture<FileInfo> translateSecondCommit(
-      CompletableFuture<FileInfo> commit) {
+  /** A multipart ETag is the MD5 of the parts' ETags, followed by their count. */
+  @SuppressWarnings("deprecation")
+  private static ObjectHead checkParts(ObjectHead assembled, List<UploadedPart> parts) {
+    BaseEncoding hex = BaseEncoding.base16().ignoreCase();
+    String etags = parts.stream().map(UploadedPart::etag).collect(Collectors.joining());
+    if (!hex.canDecode(etags)
+        || !assembled
+            .summary()
+            .etag()
+            .equals(Hashing.md5().hashBytes(hex.decode(etags)) + "-" + parts.size())) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_PART,
+          "An earlier completion has assembled other parts; start a new upload");
+    }
+    return assembled;
+  }
+
+  private static CompletableFuture<String> translateSecondCommit(CompletableFuture<String> commit) {
     return Futures.recover(
         commit,
         NotAppliedException.class,

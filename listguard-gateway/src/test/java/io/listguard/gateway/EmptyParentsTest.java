@@ -57,6 +57,17 @@ class EmptyParentsTest {
   }
 
   @Test
+  void retriedConditionalDeleteRemovesTheRemainingParents() {
+    var target = new S3Backend.DeleteTarget("a/b/file", "*");
+    refuseDeletes("/a", ErrorCode.OUTCOME_UNKNOWN);
+    assertFailure(bucket.deleteObject(target), S3Exception.Code.INTERNAL_ERROR);
+
+    namespace.interceptor = mutation -> {};
+    assertFailure(bucket.deleteObject(target), S3Exception.Code.NO_SUCH_KEY);
+    assertThat(namespace.paths).isEmpty();
+  }
+
+  @Test
   void retriedRenameRemovesTheRemainingParents() {
     refuseDeletes("/a", ErrorCode.OUTCOME_UNKNOWN);
     assertFailure(renameFile(), S3Exception.Code.INTERNAL_ERROR);

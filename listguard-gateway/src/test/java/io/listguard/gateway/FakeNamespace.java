@@ -26,13 +26,21 @@ final class FakeNamespace implements RpcChannel {
   /** Runs before each mutation, and refuses it by throwing a {@link RequestException}. */
   Consumer<MutationRequest> interceptor = mutation -> {};
 
+  /** As {@link #interceptor}, for every request. */
+  Consumer<Request> requestInterceptor = request -> {};
+
+  long timestamp = 1;
+
   @Override
   @SuppressWarnings("unchecked") // The client service has one reply type.
   public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
       RpcService service, RpcMessage<?> request, Parser<T> parser, Duration timeout) {
-    var response = Response.newBuilder().setIncarnation(1).setTimestamp(1);
+    var response = Response.newBuilder().setIncarnation(1).setTimestamp(timestamp);
     try {
       executeRequest((Request) request.message());
+      if (((Request) request.message()).hasGateway()) {
+        response.getGatewayBuilder().setCheckedTimestamp(timestamp);
+      }
     } catch (RequestException e) {
       response.setFailure(e.getFailure());
     }
@@ -40,7 +48,8 @@ final class FakeNamespace implements RpcChannel {
   }
 
   private void executeRequest(Request request) {
-    if (request.hasOverlay()) {
+    requestInterceptor.accept(request);
+    if (request.hasOverlay() || request.hasGateway()) {
       return;
     }
     if (!request.hasMutation()) {
@@ -64,6 +73,8 @@ final class FakeNamespace implements RpcChannel {
       String destination = resolveTarget(mutation.getRename().getDestination());
       removePath(resolveTarget(mutation.getRename().getSource()));
       paths.add(destination);
+    } else if (mutation.hasCreateFile()) {
+      paths.add(resolveTarget(mutation.getCreateFile().getTarget()));
     } else {
       paths.add(resolveTarget(mutation.getCreateDirectory().getTarget()));
     }

@@ -22,6 +22,7 @@ record GatewayFixture(
     LocalCluster cluster, String bucket, S3Client gateway, S3Client store, ListGuardClient client)
     implements AutoCloseable {
   static final String OWNER = "111122223333";
+  static final int BUFFER_LIMIT_MIB = 160;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,6 +33,7 @@ record GatewayFixture(
             .setMaxLag(Duration.ofSeconds(1))
             .set("cluster.partitions", "3")
             .set("gateway.bucket-owner", OWNER)
+            .set("gateway.buffer-limit", BUFFER_LIMIT_MIB + "MiB")
             .start();
     try (var simulator = cluster.connectSimulator()) {
       simulator.configure(

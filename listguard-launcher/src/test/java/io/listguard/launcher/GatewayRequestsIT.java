@@ -1,15 +1,22 @@
 package io.listguard.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -28,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The gateway honors or refuses every input that changes the meaning of a request. */
 class GatewayRequestsIT {
@@ -356,5 +364,202 @@ class GatewayRequestsIT {
         .isEmpty();
     assertThat(s3.getBucketVersioning(get -> get.bucket(bucket)).status()).isNull();
     assertThat(s3.headBucket(head -> head.bucket(bucket)).bucketRegion()).isEqualTo("us-east-1");
+  }
+
+  private static List<String> listKeys(String prefix) {
+    return s3.listObjectsV2(list -> list.bucket(bucket).prefix(prefix)).contents().stream()
+        .map(S3Object::key)
+        .toList();
+  }
+
+  private static void renameKey(String source, String destination) {
+    s3.renameObject(rename -> rename.bucket(bucket).renameSource(source).key(destination));
+  }
+
+  private static void deleteKey(String key) {
+    s3.deleteObject(delete -> delete.bucket(bucket).key(key));
+  }
+
+  /** Returns a request whose head the gateway has accepted, and that waits for its body. */
+  private static RawS3Request startRequest(
+      String method, String key, Map<String, String> headers, int contentLength)
+      throws IOException {
+    var allHeaders = new HashMap<>(headers);
+    allHeaders.put("expect", "100-continue");
+    var request = new RawS3Request(fixture.cluster(), method, key, allHeaders, contentLength);
+    assertThat(request.readStatus()).isEqualTo(100);
+    // Later requests then get a later timestamp than this one.
+    assertThat(listKeys("absent/")).isEmpty();
+    return request;
+  }
+
+  /** Repeats a request without a body while it answers 503, as an SDK does. */
+  private static void assertStatus(
+      int expectedStatus, String method, String key, Map<String, String> headers) {
+    int status =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(
+                () -> {
+                  try (var request = new RawS3Request(fixture.cluster(), method, key, headers, 0)) {
+                    return request.readStatus();
+                  }
+                },
+                received -> received != 503);
+    assertThat(status).isEqualTo(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "put, put",
+    "put, delete",
+    "put, rename",
+    "put, delete-absent",
+    "copy, put",
+    "copy, delete",
+    "copy, rename",
+    "delete, put",
+    "rename, put"
+  })
+  void delayedRequestUndoesNoLaterCall(String delayedCall, String laterCall) throws IOException {
+    String prefix = "delayed-" + delayedCall + "-" + laterCall + "/";
+    String key = prefix + "old/file";
+    putText(prefix + "source", "source");
+    if (!laterCall.equals("delete-absent")) {
+      putText(key, "version 1");
+    }
+    Map<String, String> headers =
+        switch (delayedCall) {
+          case "copy" -> Map.of("x-amz-copy-source", bucket + "/" + prefix + "source");
+          case "rename" -> Map.of("x-amz-rename-source", prefix + "source");
+          default -> Map.of();
+        };
+    try (var delayed =
+        startRequest(delayedCall.equals("delete") ? "DELETE" : "PUT", key, headers, 1)) {
+      switch (laterCall) {
+        case "put" -> putText(key, "version 2");
+        case "rename" -> renameKey(prefix + "old/", prefix + "new/");
+        default -> deleteKey(key);
+      }
+      List<String> expectedKeys = listKeys(prefix);
+      delayed.sendBytes(new byte[1]);
+      assertThat(delayed.readStatus()).isIn(200, 204, 503);
+      assertThat(listKeys(prefix)).isEqualTo(expectedKeys);
+    }
+    if (laterCall.equals("put")) {
+      assertThat(readText(key)).isEqualTo("version 2");
+    }
+  }
+
+  @Test
+  void retriedRenameAppliesOnce() {
+    var headers = Map.of("x-amz-rename-source", "token/job/file", "x-amz-client-token", "commit-1");
+    putText("token/job/file", "first job");
+    assertStatus(200, "PUT", "token/result", headers);
+    assertStatus(200, "PUT", "token/result", headers);
+    putText("token/job/file", "second job");
+    assertStatus(200, "PUT", "token/result", headers);
+    assertThat(readText("token/result")).isEqualTo("first job");
+    assertThat(readText("token/job/file")).isEqualTo("second job");
+  }
+
+  @Test
+  void retriedPutAndDeleteApplyOnce() {
+    var headers = Map.of("amz-sdk-invocation-id", "call-1");
+    assertStatus(200, "PUT", "invocation/old/file", headers);
+    renameKey("invocation/old/", "invocation/new/");
+    assertStatus(200, "PUT", "invocation/old/file", headers);
+    assertThat(listKeys("invocation/")).containsExactly("invocation/new/file");
+
+    assertStatus(204, "DELETE", "invocation/new/file", headers);
+    putText("invocation/new/file", "later");
+    assertStatus(204, "DELETE", "invocation/new/file", headers);
+    assertThat(readText("invocation/new/file")).isEqualTo("later");
+  }
+
+  @Test
+  void refusedCompletionLeavesOnlyItsOwnPartListUntilAnAbort() {
+    putText("completion/file", "current");
+    CompleteMultipartUploadRequest completion = uploadText("completion/file", "uploaded");
+    assertError(
+        "PreconditionFailed",
+        () -> s3.completeMultipartUpload(completion.toBuilder().ifNoneMatch("*").build()));
+    assertError(
+        "InvalidPart",
+        () ->
+            s3.completeMultipartUpload(
+                changePart(completion, part -> part.eTag("0".repeat(32)).checksumCRC32(null))));
+    s3.abortMultipartUpload(
+        abort -> abort.bucket(bucket).key(completion.key()).uploadId(completion.uploadId()));
+    assertError("NoSuchUpload", () -> s3.completeMultipartUpload(completion));
+    assertThat(readText("completion/file")).isEqualTo("current");
+  }
+
+  @Test
+  void plusInASourceNeverNamesAnotherKey() {
+    putText("plus/a b", "space");
+    putText("plus/a+b", "plus");
+    assertStatus(200, "PUT", "plus/copy", Map.of("x-amz-copy-source", bucket + "/plus/a+b"));
+    assertThat(readText("plus/copy")).isEqualTo("space");
+    assertError("InvalidArgument", () -> renameKey("plus/a+b", "plus/renamed"));
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // An ETag is an MD5.
+  void largePutHasItsMd5AsEtag() {
+    String text = "x".repeat(ClientBuilder.DEFAULT_PART_SIZE + 1);
+    String expectedEtag = "\"" + Hashing.md5().hashString(text, UTF_8) + "\"";
+    assertThat(putText("large/file", text)).isEqualTo(expectedEtag);
+    fixture.awaitConverged("/large");
+    assertThat(readText("large/file", get -> get.ifMatch(expectedEtag).range("bytes=-1")))
+        .isEqualTo("x");
+  }
+
+  @Test
+  void renameWithATrailingSlashTouchesNoFile() {
+    String etag = putText("slash/report", "report");
+    putText("slash/notes", "notes");
+    assertError("InvalidRequest", () -> renameKey("slash/notes", "slash/report/"));
+    assertError("NoSuchKey", () -> renameKey("slash/notes/", "slash/archive/"));
+    assertStatus(
+        501,
+        "PUT",
+        "slash/report/",
+        Map.of("x-amz-rename-source", "slash/notes", "if-match", etag));
+    assertThat(listKeys("slash/")).containsExactly("slash/notes", "slash/report");
+  }
+
+  @Test
+  void failedWriteLeavesNoDirectory() throws IOException {
+    putText("failed/source/file", "content");
+    assertStatus(404, "PUT", "failed/condition/file", Map.of("if-match", "0123"));
+    assertError("InvalidArgument", () -> renameKey("failed/source/", "failed/source/a/b/"));
+    try (var request =
+        startRequest(
+            "PUT", "failed/digest/file", Map.of("x-amz-checksum-crc32", "AAAAAA=="), 12 << 20)) {
+      request.sendBytes(new byte[12 << 20]);
+      assertThat(request.readStatus()).isEqualTo(400);
+    }
+    assertThat(listKeys("failed/")).containsExactly("failed/source/file");
+  }
+
+  @Test
+  void unreadDownloadsFillTheBufferBudget() throws IOException {
+    putText("budget/file", "x".repeat(12 << 20));
+    List<RawS3Request> downloads = new ArrayList<>();
+    try {
+      int status = 200;
+      while (status == 200 && downloads.size() <= GatewayFixture.BUFFER_LIMIT_MIB) {
+        downloads.add(new RawS3Request(fixture.cluster(), "GET", "budget/file", Map.of(), 0));
+        status = downloads.get(downloads.size() - 1).readStatus();
+      }
+      assertThat(status).isEqualTo(503);
+      assertThat(listKeys("budget/")).hasSize(1);
+    } finally {
+      for (RawS3Request download : downloads) {
+        download.close();
+      }
+    }
+    assertStatus(200, "PUT", "budget/copy", Map.of("x-amz-copy-source", bucket + "/budget/file"));
   }
 }

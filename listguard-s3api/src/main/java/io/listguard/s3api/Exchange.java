@@ -6,6 +6,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.s3.XmlElement;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private static final int WRITE_BYTES = 1 << 20;
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
+
+  /** The memory that one byte of a parsed document may take. */
+  private static final int DOCUMENT_EXPANSION = 16;
+
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final S3Backend backend;
@@ -22,16 +27,34 @@ final class Exchange {
   private final RequestHead request;
   private final S3Operation operation;
   private final BodyDecoder decoder;
+  private final BufferReservation reservation;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private @Nullable CompletableFuture<S3Backend.ObjectWriter> writer;
   private long writtenByteCount;
 
-  Exchange(S3Backend backend, String bucketName, RequestHead request, Authenticator.Seed seed) {
-    this.backend = backend;
+  Exchange(
+      S3Backend backend,
+      String bucketName,
+      RequestHead request,
+      Authenticator.Seed seed,
+      Duration age,
+      CompletableFuture<Void> end) {
     this.request = request;
     this.operation = request.getOperation();
     this.bucketName = bucketName;
     RequestRules.checkHead(operation, request);
+    this.backend =
+        operation.isMutation()
+            ? backend.beginMutation(
+                new S3Backend.MutationContext(
+                    operation,
+                    request.key(),
+                    !request.getWriteCondition().equals(S3Backend.WriteCondition.NONE),
+                    request.getRetryId(),
+                    age,
+                    end))
+            : backend;
+    this.reservation = new BufferReservation(backend);
     checkKeyLength();
     checkOwner();
     this.decoder = new BodyDecoder(request.headers(), seed);
@@ -71,6 +94,8 @@ final class Exchange {
       throw new S3Exception(
           S3Exception.Code.ENTITY_TOO_LARGE, "The body is larger than " + limit + " bytes");
     }
+    // The buffer grows by doubling.
+    reservation.growTo((streamed ? 2L : DOCUMENT_EXPANSION) * buffer.size());
     return streamed && buffer.size() >= WRITE_BYTES ? flushBuffer() : DONE;
   }
 
@@ -94,8 +119,10 @@ final class Exchange {
     boolean hasBody = writtenByteCount + buffer.size() > 0;
     return Futures.call(() -> backend.intercept(operation, request.key(), hasBody, this::execute))
         .thenApply(response -> AttributeHeaders.confirmEncryption(request.headers(), response))
+        .thenApply(this::reserveResponse)
         .whenComplete(
             (response, failure) -> {
+              reservation.releaseMemory();
               // A request without a response may still be running.
               if (failure != null
                   && !(Futures.unwrap(failure) instanceof S3Exception e
@@ -105,8 +132,22 @@ final class Exchange {
             });
   }
 
+  /** The response to a mutation is small, and must not become a refusal. */
+  private S3Response reserveResponse(S3Response response) {
+    if (!operation.isMutation()) {
+      var responseReservation = new BufferReservation(backend);
+      responseReservation.growTo(
+          response.source == null
+              ? response.document.length
+              : Math.min(response.range.length(), RangeTransfer.READ_BYTES));
+      response.bufferRelease = responseReservation::releaseMemory;
+    }
+    return response;
+  }
+
   /** Discards a request whose body did not arrive intact. */
   void abort() {
+    reservation.releaseMemory();
     if (writer != null) {
       Futures.addCallback(writer, S3Backend.ObjectWriter::abort, failure -> {});
     }
@@ -132,7 +173,10 @@ final class Exchange {
               .thenCompose(unused -> getWriter())
               .thenCompose(S3Backend.ObjectWriter::commit)
               .thenApply(this::formatWriteResponse);
-      case COPY, COPY_PART -> objects.copyObject(request, operation == S3Operation.COPY_PART);
+      case COPY, COPY_PART -> {
+        reservation.growTo(RangeTransfer.READ_BYTES);
+        yield objects.copyObject(request, operation == S3Operation.COPY_PART);
+      }
       case RENAME -> objects.renameObject(request);
       case DELETE ->
           backend.deleteObject(request.getDeleteTarget()).thenApply(unused -> new S3Response(204));

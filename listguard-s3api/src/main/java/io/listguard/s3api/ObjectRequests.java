@@ -219,6 +219,12 @@ final class ObjectRequests {
 
   /** As in S3, the source may start with the bucket's name. */
   CompletableFuture<S3Response> renameObject(RequestHead request) {
+    // SDKs send this header as their caller encoded it, so "+" may be itself or a space.
+    if (request.headers().get("x-amz-rename-source", "").contains("+")) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_ARGUMENT,
+          "x-amz-rename-source has an ambiguous '+'; encode it as %2B, or a space as %20");
+    }
     String source = request.getPathHeader("x-amz-rename-source");
     String sourceKey =
         source.startsWith(request.bucket() + "/")

@@ -15,7 +15,7 @@ import java.util.function.Function;
  * never waits for one, so a stalled sink costs the others only their read-ahead.
  */
 final class RangeTransfer {
-  private static final int READ_BYTES = 1 << 20;
+  static final int READ_BYTES = 1 << 20;
   private static final int MAX_READ_AHEAD_COUNT = 8;
   private static final Semaphore READ_AHEAD_PERMITS = new Semaphore(96);
 

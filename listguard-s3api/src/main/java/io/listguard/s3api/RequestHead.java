@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The decoded request line and headers of a path-style request. */
 record RequestHead(
@@ -25,6 +26,11 @@ record RequestHead(
   private static final Pattern SIGNATURE_PARAMETER =
       Pattern.compile(
           "x-amz-(algorithm|credential|date|expires|signedheaders|signature|content-sha256)");
+
+  /** The headers that say what a call does, and that an SDK repeats in each attempt. */
+  private static final Pattern CALL_HEADER =
+      Pattern.compile(
+          "(?i)if-.*|content-md5|x-amz-(rename-source|copy-source|content-sha256|checksum-.*)");
 
   /** Throws IllegalArgumentException or {@link S3Exception} for a malformed target. */
   static RequestHead parse(HttpRequest request) {
@@ -110,6 +116,22 @@ record RequestHead(
     return parameters.getOrDefault(name, "");
   }
 
+  /**
+   * Returns what identifies the attempts of one call, or an empty string. A token that is reused
+   * with other arguments is another call.
+   */
+  String getRetryId() {
+    String token = headers.get("x-amz-client-token", headers.get("amz-sdk-invocation-id", ""));
+    return token.isEmpty()
+        ? ""
+        : headers.entries().stream()
+            .filter(header -> CALL_HEADER.matcher(header.getKey()).matches())
+            .map(header -> Ascii.toLowerCase(header.getKey()) + ":" + header.getValue())
+            .sorted()
+            .collect(
+                Collectors.joining("\n", String.join("\n", token, method, encodedPath, ""), ""));
+  }
+
   MultipartUpload getUpload() {
     return new MultipartUpload(key, PartChecksums.getBackendId(getParameter("uploadId")));
   }
@@ -132,7 +154,7 @@ record RequestHead(
 
   /**
    * Decodes a header that holds a path, without its leading slash. Some clients do not encode the
-   * path, so "?" and "#" do not end it: that would name another object.
+   * path, so "?" and "#" do not end it: that would name another object. As in S3, "+" is a space.
    */
   String getPathHeader(String name) {
     String[] fields = headers.get(name, "").split("\\?versionId=", 2);
@@ -144,7 +166,7 @@ record RequestHead(
     // The HTTP decoder made one character of each byte.
     String text =
         new String(fields[0].getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
-    String path = QueryStringDecoder.decodeComponent(text.replace("+", "%2B"));
+    String path = QueryStringDecoder.decodeComponent(text);
     return path.startsWith("/") ? path.substring(1) : path;
   }
 

@@ -119,7 +119,6 @@ final class RequestRules {
         creations);
     addRule("x-amz-object-annotation-directive", supportValues("EXCLUDE"), COPY);
     addRule("x-amz-copy-source-range", requireValues("bytes=\\d{1,18}-\\d{1,18}"), COPY_PART);
-    // SDKs add a client token to every rename. A repeated rename is a new request.
     addRule("?renameObject x-amz-rename-source x-amz-client-token", ANY, RENAME);
 
     addRule("?uploads", ANY, CREATE_UPLOAD);

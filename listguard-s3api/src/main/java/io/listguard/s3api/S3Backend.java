@@ -9,6 +9,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.UploadPage;
 import io.listguard.objectstore.UploadedPart;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,30 @@ public interface S3Backend {
 
   /** A key to delete, on the condition that its object has {@code expectedEtag}, or any for "*". */
   record DeleteTarget(String key, @Nullable String expectedEtag) {}
+
+  /**
+   * A mutation whose head has arrived.
+   *
+   * @param conditional whether it has If-Match or If-None-Match
+   * @param retryId equal in all attempts of one call of the client, or empty if it sent no such id
+   * @param age the time since the head arrived
+   * @param end completes when the response has been sent or the client has disconnected
+   */
+  record MutationContext(
+      S3Operation operation,
+      String key,
+      boolean conditional,
+      String retryId,
+      Duration age,
+      CompletableFuture<Void> end) {}
+
+  /** Returns the view of this backend that serves one mutation. */
+  default S3Backend beginMutation(MutationContext context) {
+    return this;
+  }
+
+  /** Changes the memory that one request's buffer takes, or throws if there is too little. */
+  default void resizeBuffer(long oldBytes, long newBytes) {}
 
   /** Returns the clock against which signatures expire. */
   Instant getTime();

@@ -1,5 +1,6 @@
 package io.listguard.s3api;
 
+import com.google.common.base.Stopwatch;
 import io.listguard.common.Futures;
 import io.listguard.common.LastResultCache;
 import io.listguard.protocol.rpc.EventLoops;
@@ -53,6 +54,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private final Deque<HttpObject> inbound = new ArrayDeque<>();
   private @Nullable Exchange exchange;
   private @Nullable Throwable rejection;
+  private CompletableFuture<Void> requestEnd = new CompletableFuture<>();
   private String requestId = "";
   private boolean headRequest;
   private boolean keepAlive;
@@ -97,6 +99,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     keepAlive = HttpUtil.isKeepAlive(request);
     headRequest = request.method().equals(HttpMethod.HEAD);
     rejection = null;
+    requestEnd = new CompletableFuture<>();
     boolean continueExpected = HttpUtil.is100ContinueExpected(request);
     await(
         Futures.call(() -> openExchange(RequestHead.parse(request))),
@@ -111,6 +114,8 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   }
 
   private CompletableFuture<Exchange> openExchange(RequestHead head) {
+    Stopwatch age = Stopwatch.createStarted();
+    CompletableFuture<Void> end = requestEnd;
     return authenticator
         .authenticate(head, clientAddress, clock.instant())
         .thenApply(
@@ -122,7 +127,13 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
                     S3Exception.Code.NO_SUCH_BUCKET,
                     "This endpoint serves only the bucket " + bucket + ", in path style");
               }
-              return new Exchange(authentication.backend(), bucket, head, authentication.seed());
+              return new Exchange(
+                  authentication.backend(),
+                  bucket,
+                  head,
+                  authentication.seed(),
+                  age.elapsed(),
+                  end);
             });
   }
 
@@ -206,6 +217,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendResponse(S3Response response) {
+    requestEnd.complete(null);
     response
         .headers
         .set("date", DATES.get(clock.instant().getEpochSecond()))
@@ -218,14 +230,19 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     channel.write(head);
     if (response.source != null) {
       await(
-          response.range.transfer(response.source, this::sendContent),
+          response
+              .range
+              .transfer(response.source, this::sendContent)
+              .whenComplete((unused, failure) -> response.bufferRelease.run()),
           unused -> endResponse(),
           failure -> channel.close());
       return;
     }
-    if (!headRequest) {
-      channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(response.document)));
-    }
+    channel
+        .write(
+            new DefaultHttpContent(
+                headRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.document)))
+        .addListener(write -> response.bufferRelease.run());
     endResponse();
   }
 
@@ -265,6 +282,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    requestEnd.complete(null);
     reject(new S3Exception(S3Exception.Code.NO_RESPONSE, "The connection is closed"));
     inbound.forEach(ReferenceCountUtil::release);
     inbound.clear();

@@ -12,6 +12,9 @@ final class S3Response {
   S3Backend.@Nullable ObjectReader source;
   ByteRange range;
 
+  /** Runs once the body has been sent or has failed. */
+  Runnable bufferRelease = () -> {};
+
   S3Response(int status) {
     this(status, new byte[0]);
   }

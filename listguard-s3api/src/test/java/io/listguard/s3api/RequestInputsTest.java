@@ -60,7 +60,7 @@ class RequestInputsTest {
     RequestHead head = parseTarget("/b/k");
     head.headers()
         .set("source", "/b/" + SignatureV4.PATH_ESCAPER.escape(name) + "?+#?versionId=null");
-    assertThat(head.getPathHeader("source")).isEqualTo("b/" + name + "?+#");
+    assertThat(head.getPathHeader("source")).isEqualTo("b/" + name + "? #");
   }
 
   @Property(seed = "3")

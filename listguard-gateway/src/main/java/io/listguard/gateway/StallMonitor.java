@@ -1,0 +1,68 @@
+package io.listguard.gateway;
+
+import io.listguard.client.GatewayClient;
+import io.listguard.client.transport.RequestSender.ClusterTime;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a pause of this process. A request that is read just after one may have waited in its
+ * socket throughout, while its client left and made other calls.
+ */
+final class StallMonitor {
+  /** A request is not protected from the calls of a client that leaves sooner than this. */
+  static final Duration MAX_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration TICK_INTERVAL = MAX_DELAY.dividedBy(10);
+
+  private final Scheduler scheduler;
+  private final GatewayClient index;
+  private long tickNanos;
+  private long stallEndNanos;
+  private @Nullable ClusterTime tickTime;
+  private @Nullable ClusterTime timeBeforeStall;
+
+  StallMonitor(Scheduler scheduler, GatewayClient index) {
+    this.scheduler = scheduler;
+    this.index = index;
+  }
+
+  void startTimers() {
+    runTick();
+    refreshKnownTime();
+  }
+
+  private void runTick() {
+    recordTick();
+    scheduler.schedule(TICK_INTERVAL, this::runTick);
+  }
+
+  /** Without this, an idle gateway would know only a timestamp whose history has expired. */
+  private void refreshKnownTime() {
+    Runnable scheduleNext = () -> scheduler.schedule(MAX_DELAY, this::refreshKnownTime);
+    Futures.addCallback(
+        index.takeTimestamp(), unused -> scheduleNext.run(), failure -> scheduleNext.run());
+  }
+
+  private synchronized void recordTick() {
+    long now = scheduler.nanoTime();
+    if (now - tickNanos > MAX_DELAY.toNanos()) {
+      stallEndNanos = now;
+      timeBeforeStall = timeBeforeStall == null ? tickTime : timeBeforeStall;
+    } else if (now - stallEndNanos > MAX_DELAY.toNanos()) {
+      timeBeforeStall = null;
+    }
+    tickNanos = now;
+    tickTime = index.getKnownTime();
+  }
+
+  /** Returns a timestamp from before the pause that has just ended, or null if none has. */
+  synchronized @Nullable ClusterTime getTimeBeforeStall() {
+    if (tickTime != null) {
+      recordTick();
+    }
+    return timeBeforeStall;
+  }
+}
