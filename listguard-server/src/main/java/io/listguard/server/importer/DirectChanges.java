@@ -116,10 +116,16 @@ public record DirectChanges(
             observation -> {
               List<PendingSlot> changed = new ArrayList<>();
               List<ObjectSummary> replacements = new ArrayList<>();
+              List<PendingSlot> returned = new ArrayList<>();
               for (PendingSlot suspect : suspects) {
                 ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
                 Slot slot = view.getSlot(suspect.name());
-                if (object == null || matchesEntry(object, slot) || predatesEntry(object, slot)) {
+                if (matchesEntry(object, slot)
+                    && view.directory().getRenameSecond(slot.getEntry()) != 0) {
+                  returned.add(suspect);
+                } else if (object == null
+                    || matchesEntry(object, slot)
+                    || predatesEntry(object, slot)) {
                   resolveSuspect(view, suspect, object, observation, changes);
                 } else {
                   changed.add(suspect);
@@ -139,8 +145,42 @@ public record DirectChanges(
                                       suspect,
                                       visible.get(view.prefix() + suspect.name()),
                                       observation,
-                                      changes)));
+                                      changes)))
+                  .thenCompose(unused -> recordReturns(view, returned, changes));
             });
+  }
+
+  /**
+   * Records that {@code files} are back at their keys, so that their next rename covers the direct
+   * overwrites up to its own date. That date must be later than those of the earlier renames.
+   */
+  private CompletableFuture<Void> recordReturns(
+      DirectoryView view, List<PendingSlot> files, ChangeBatch changes) {
+    if (files.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return probe
+        .store()
+        .readClock()
+        .thenAcceptAsync(
+            now -> {
+              for (PendingSlot file : files) {
+                Entry entry = view.getSlot(file.name()).getEntry();
+                long second = view.directory().getRenameDates().findLastRename(entry);
+                if (second < now.minus(config.clockMargin()).getEpochSecond()) {
+                  Entry.Builder returned = entry.toBuilder();
+                  returned.getFileBuilder().clearRenameEpochSecond().setReturnedEpochSecond(second);
+                  changes.add(
+                      file.row(),
+                      transaction -> {
+                        file.row().delete(transaction);
+                        view.requireUnchanged(transaction, file.name());
+                        transaction.relocateEntry(view.getSlotKey(file.name()), returned.build());
+                      });
+                }
+              }
+            },
+            probe.scheduler());
   }
 
   private void resolveSuspect(
@@ -264,8 +304,6 @@ public record DirectChanges(
       }
       rowKeys.locateOwnershipRow(file.getObjectKey()).delete(transaction);
     }
-    if (object == null || renamed) {
-      recorder.addSlotTask(transaction, slot, Duration.ZERO);
-    }
+    recorder.addSlotTask(transaction, slot, Duration.ZERO);
   }
 }

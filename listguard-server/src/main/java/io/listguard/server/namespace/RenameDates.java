@@ -37,7 +37,15 @@ public record RenameDates(List<Long> seconds) {
    */
   public long findFirstRename(Entry file) {
     long ownSecond = file.getFile().getRenameEpochSecond();
-    return ownSecond != 0 ? ownSecond : findFirstRename(StoreView.getObjectSecond(file));
+    return ownSecond != 0
+        ? ownSecond
+        : findFirstRename(
+            Math.max(StoreView.getObjectSecond(file), file.getFile().getReturnedEpochSecond() + 1));
+  }
+
+  /** Returns the latest date among these and that of {@code file}, a child. */
+  public long findLastRename(Entry file) {
+    return seconds.stream().reduce(file.getFile().getRenameEpochSecond(), Math::max);
   }
 
   /** Returns the date of the first rename that covers an object of {@code objectSecond}, or 0. */

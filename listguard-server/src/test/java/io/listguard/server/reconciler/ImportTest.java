@@ -198,4 +198,20 @@ class ImportTest {
 
     assertThat(fixture.listKeys()).containsExactly("t/", "t/k/", "t/k/f");
   }
+
+  @ParameterizedTest
+  @CsvSource({"/a,/_tmp.b", "/a/file,/_tmp.file"})
+  void renameAfterARollbackTakesAnEarlierOverwrite(String path, String temporaryPath) {
+    contents.put("a/file", "old");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    fixture.renamePath(path, temporaryPath);
+    fixture.renamePath(temporaryPath, path);
+    fixture.assertConvergesTo(contents);
+    fixture.bucket.putObject("a/file", "new");
+    fixture.world.runFor(LAG);
+    fixture.renamePath("/a", "/c");
+
+    fixture.assertConvergesTo(Map.of("c/file", "new"));
+    assertThat(fixture.readFile("/c/file")).isEqualTo("new");
+  }
 }
