@@ -13,8 +13,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -71,13 +75,15 @@ final class GetCommand extends ClientCommand {
     boolean exists = Files.exists(local);
     if (exists
         && (!Files.isRegularFile(local) || DESCRIPTOR_PATH.matcher(local.toString()).matches())) {
-      copyFile(client, path, local, progress);
+      copyFile(client, path, local, progress, /* permissions= */ null);
       return;
     }
     Path target = exists ? local.toRealPath() : local;
     Path temporary = target.resolveSibling(".listguard-" + UUID.randomUUID());
     try {
-      copyFile(client, path, temporary, progress);
+      Files.createFile(temporary);
+      copyFile(
+          client, path, temporary, progress, exists ? Files.getPosixFilePermissions(target) : null);
       Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);
@@ -85,10 +91,17 @@ final class GetCommand extends ClientCommand {
   }
 
   private static void copyFile(
-      ListGuardClient client, NamespacePath path, Path local, Transfers.Progress progress)
+      ListGuardClient client,
+      NamespacePath path,
+      Path local,
+      Transfers.Progress progress,
+      @Nullable Set<PosixFilePermission> permissions)
       throws IOException {
     try (InputStream input = client.open(path.toString());
-        OutputStream file = Files.newOutputStream(local)) {
+        OutputStream file = Files.newOutputStream(local, StandardOpenOption.APPEND)) {
+      if (permissions != null) {
+        Files.setPosixFilePermissions(local, permissions);
+      }
       Transfers.copyBytes(input, file, progress);
     }
   }

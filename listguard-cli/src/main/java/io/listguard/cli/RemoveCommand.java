@@ -22,6 +22,9 @@ final class RemoveCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
+    if (path.endsWith("/") && !client.lookup(path).isDirectory()) {
+      throw new IllegalArgumentException("PATH is a file, so it must not end in '/'");
+    }
     client.delete(path, recursive ? DeleteMode.RECURSIVE : DeleteMode.FILE_OR_EMPTY_DIRECTORY);
   }
 }

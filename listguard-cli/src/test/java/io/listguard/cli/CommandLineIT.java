@@ -248,6 +248,29 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void aDownloadKeepsEarlierOutputAndTheModeOfTheLocalFile() throws IOException {
+    assertThat(
+            readOutput(
+                """
+                echo row | listguard put - /rows
+                echo header > rows.csv
+                listguard get /rows /dev/stdout >> rows.csv
+                cat rows.csv
+                chmod 600 rows.csv
+                listguard get /rows rows.csv
+                stat -c %a rows.csv
+                """))
+        .isEqualTo("header\nrow\n600\n");
+  }
+
+  @Test
+  void aClosedInputOrATrailingSlashChangesNoFile() throws IOException {
+    assertFailure("echo x | listguard put - /kept; listguard put -f - /kept <&-", 1, "descriptor");
+    assertFailure("listguard rm /kept/", 2, "PATH is a file");
+    assertThat(readOutput("listguard cat /kept")).isEqualTo("x\n");
+  }
+
+  @Test
   void anEmptyLocalPathIsRefused() throws IOException {
     assertFailure("mkdir unset; cd unset; listguard put '' /unset", 2, "LOCAL must not be empty");
     assertFailure("cd unset; listguard get /unset ''", 2, "LOCAL must not be empty");
