@@ -9,7 +9,6 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.DirectoryReader;
 import io.listguard.server.index.coordinator.Index;
@@ -35,12 +34,12 @@ import org.jspecify.annotations.Nullable;
  * that all directories and pages of a listing can share T.
  *
  * <p>Invariant, the observation rule: the store is read between T and a later timestamp T1, and its
- * answer counts for a name only if the name's slot held nothing at any time from T to T1, and its
- * directory still exists at T1. A renamed directory keeps its backing prefix, which is held until
- * its import. A name whose slot was empty at T and written later existed at T if and only if the
- * first write adopted it, because a mutation adopts what the store has before it changes a name. If
- * the directory was imported by T1, those writes alone decide, because its backing prefix may by
- * then hold the files of another directory.
+ * answer counts for a name only if the name's slot held nothing at any time from T to T1. A renamed
+ * or deleted directory keeps its backing prefix, which is held until its import. A name whose slot
+ * was empty at T and written later existed at T if and only if the first write adopted it, because
+ * a mutation adopts what the store has before it changes a name. If the directory was imported by
+ * T1, those writes alone decide, because its backing prefix may by then hold the files of another
+ * directory.
  */
 final class MergedReader {
   static final int NO_WINDOW = 0;
@@ -272,40 +271,10 @@ final class MergedReader {
         IndexedDirectory directory, @Nullable String name) {
       return index
           .takeTimestamp()
-          .thenCompose(later -> checkNotDeleted(directory, later).thenApply(unused -> later))
           .thenCompose(
               later ->
-                  index.getDirectories().getFirstWrites(directory.getId(), name, timestamp, later));
-    }
-
-    private CompletableFuture<Void> checkNotDeleted(IndexedDirectory directory, long later) {
-      return namespace
-          .getPaths()
-          .locate(directory.path(), later)
-          .thenCompose(
-              current ->
-                  current instanceof Location.Directory found
-                          && found.directory().getId() == directory.getId()
-                      ? CompletableFuture.completedFuture(true)
-                      : isReachable(directory.getId(), later))
-          .thenAccept(
-              exists -> {
-                if (!exists) {
-                  throw new RequestException(
-                      ErrorCode.SNAPSHOT_EXPIRED,
-                      "Directory "
-                          + directory.path()
-                          + " was deleted, or is being renamed, while listed");
-                }
-              });
-    }
-
-    /** Also returns false if the directory or an ancestor is renamed during this call. */
-    private CompletableFuture<Boolean> isReachable(long directoryId, long later) {
-      return Futures.recover(
-          namespace.getPaths().findDirectory(directoryId, later).thenApply(Optional::isPresent),
-          ConflictException.class,
-          conflict -> CompletableFuture.completedFuture(false));
+                  new FirstWriteReader(index, directory.getId(), name)
+                      .readInterval(timestamp, later));
     }
 
     /** An adoption does not change the path's prefix, so one answer serves all its locations. */

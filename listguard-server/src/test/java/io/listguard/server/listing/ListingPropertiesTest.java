@@ -12,12 +12,16 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ListRequest;
+import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -146,9 +150,15 @@ class ListingPropertiesTest {
       model.put(path, nextLength);
       reconcile = () -> copyToNaturalKey(NamespacePath.parse(path));
     } else if (existsInModel(destination) || destination.startsWith(path + "/")) {
+      DirectoryEntry directory =
+          model.containsKey(path) ? DirectoryEntry.getDefaultInstance() : adoptDirectory(path);
       fixture.deletePath(path);
       removeSubtree(model, path);
-      reconcile = () -> pruneTombstone(NamespacePath.parse(path));
+      reconcile =
+          () -> {
+            importTree(directory);
+            pruneTombstone(NamespacePath.parse(path));
+          };
     } else {
       Entry entry = fixture.lookUp(NamespacePath.parse(path));
       heldPrefixes.add(entry.getDirectory().getBackingPrefix());
@@ -174,6 +184,68 @@ class ListingPropertiesTest {
     if (DirectoryIds.isBacked(parent.getDirectoryId())) {
       fixture.bucket.put(parent.getBackingPrefix() + path.getName(), nextLength);
     }
+  }
+
+  private DirectoryEntry adoptDirectory(String path) {
+    fixture.awaitCall(node -> node.namespace().resolve(NamespacePath.parse(path)));
+    return fixture.lookUp(NamespacePath.parse(path)).getDirectory();
+  }
+
+  /** As a prefix lock does before any object of a deleted directory is deleted. */
+  private void importTree(DirectoryEntry directory) {
+    long id = directory.getDirectoryId();
+    if (!DirectoryIds.isBacked(id)) {
+      return;
+    }
+    String prefix = directory.getBackingPrefix();
+    Map<String, Entry> children =
+        StoreView.getChildren(
+            prefix,
+            ListingFixture.listBucket(
+                fixture.bucket, io.listguard.objectstore.ListRequest.ofDirectory(prefix), 1000));
+    fixture.awaitCall(
+        node ->
+            node.index()
+                .takeTimestamp()
+                .thenCompose(
+                    timestamp ->
+                        node.index()
+                            .getDirectories()
+                            .getSlots(id, children.keySet(), timestamp, timestamp)
+                            .thenCompose(
+                                read -> {
+                                  if (!read.merged()) {
+                                    return CompletableFuture.completedFuture(timestamp);
+                                  }
+                                  read.slots().stream()
+                                      .filter(named -> named.getSlot().getVersion() != 0)
+                                      .forEach(named -> children.remove(named.getName()));
+                                  Transaction transaction = node.index().beginTransaction();
+                                  transaction.markImported(id);
+                                  return node.namespace()
+                                      .getOverlay()
+                                      .adopt(transaction, id, children, timestamp)
+                                      .thenCompose(unused -> transaction.commit());
+                                })));
+    List<NamedSlot> entries = new ArrayList<>();
+    fixture.awaitCall(
+        node ->
+            node.index()
+                .takeTimestamp()
+                .thenCompose(
+                    timestamp ->
+                        node.index()
+                            .getDirectories()
+                            .scan(
+                                id,
+                                /* tombstones= */ false,
+                                1000,
+                                timestamp,
+                                page -> {
+                                  entries.addAll(page.slots());
+                                  return true;
+                                })));
+    entries.forEach(named -> importTree(named.getSlot().getEntry().getDirectory()));
   }
 
   private void pruneTombstone(NamespacePath path) {
@@ -223,7 +295,7 @@ class ListingPropertiesTest {
           if (code == ErrorCode.NOT_FOUND && observed.lines.isEmpty()) {
             observed.lines = NOT_FOUND;
             observations.add(observed);
-          } else if (code != ErrorCode.SNAPSHOT_EXPIRED) {
+          } else {
             failures.add(failure);
           }
         });

@@ -222,6 +222,21 @@ class ListingServiceTest {
   }
 
   @Test
+  void mergedSnapshotOutlastsMoreChangesThanOneQueryReturns() {
+    List.of("old/a", "old/b").forEach(key -> fixture.bucket.put(key, 1L));
+    directoryId = fixture.resolveTarget("/old/a").getParent().getDirectoryId();
+    fixture.awaitCall(node -> node.index().splitIfLarge(directoryId, Integer.MAX_VALUE));
+    request.setPath("/old").setLimit(1);
+    request.setContinuationToken(listOnNode(0).message().getContinuationToken()).clearLimit();
+    for (int start = 0; start < 36_000; start += 12_000) {
+      writeFiles(start, start + 12_000, "staged");
+      fixture.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(decodeEntries(listOnNode(1))).map(ListingEntry::name).containsExactly("b");
+  }
+
+  @Test
   void abandonedTokenExpires() {
     writeFiles(0, 3, "staged");
     request.setContinuationToken(
