@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on one TCP port, and passes the requests of authenticated connections to handlers. */
@@ -43,8 +44,12 @@ public final class RpcServer implements AutoCloseable {
 
     CompletableFuture<RpcMessage<R>> dispatch(
         Principal principal, byte[] message, List<ByteBuffer> attachments) {
+      Function<Q, CompletableFuture<RpcMessage<R>>> action =
+          request -> handler.handle(principal, new RpcMessage<>(request, attachments));
       try {
-        return handler.handle(principal, new RpcMessage<>(parser.parseFrom(message), attachments));
+        return parser instanceof BudgetedParser<Q> budgeted
+            ? budgeted.parseAndRun(message, action)
+            : action.apply(parser.parseFrom(message));
       } catch (InvalidProtocolBufferException e) {
         return CompletableFuture.failedFuture(
             new RequestException(

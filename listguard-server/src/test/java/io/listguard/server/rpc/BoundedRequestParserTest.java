@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.Target;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,25 @@ class BoundedRequestParserTest {
     Request parsed =
         new BoundedRequestParser(1 << 30).parseFrom(createBatch(250_000).toByteArray());
     assertThat(parsed.getMutation().getBatch().getRenamesCount()).isEqualTo(250_000);
+  }
+
+  @Test
+  void concurrentRequestsShareOneLimit() throws IOException {
+    var parser = new BoundedRequestParser(1 << 20);
+    byte[] batch = createBatch(700).toByteArray();
+    var firstReply = new CompletableFuture<Void>();
+    assertThat(parser.parseAndRun(batch, request -> firstReply)).isNotDone();
+
+    assertThatThrownBy(() -> parser.parseAndRun(batch, CompletableFuture::completedFuture).join())
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+    assertThat(
+            parser.parseAndRun(createBatch(10).toByteArray(), CompletableFuture::completedFuture))
+        .isCompleted();
+
+    firstReply.completeExceptionally(new IllegalStateException());
+    assertThat(parser.parseAndRun(batch, CompletableFuture::completedFuture)).isCompleted();
   }
 
   @Property(seed = "1")
