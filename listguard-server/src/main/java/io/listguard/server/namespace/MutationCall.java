@@ -22,6 +22,8 @@ import io.listguard.server.index.format.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -223,6 +225,7 @@ final class MutationCall {
                   ? new ConflictException("The paths were resolved at an expired timestamp")
                   : failure;
             })
+        .thenCompose(slots -> splitLargeDirectories(slots).thenApply(unused -> slots))
         .thenApply(
             slots -> {
               reservation =
@@ -233,6 +236,15 @@ final class MutationCall {
                       conflictTimeout);
               return reservation;
             });
+  }
+
+  /** A split after the batch would have to move all its slots while it blocks other writers. */
+  private CompletableFuture<Void> splitLargeDirectories(List<SlotKey> slots) {
+    Map<Long, Integer> slotCounts = new TreeMap<>();
+    slots.forEach(slot -> slotCounts.merge(slot.directoryId(), 1, Integer::sum));
+    return Futures.runAll(
+        slotCounts.entrySet(),
+        directory -> index.splitIfLarge(directory.getKey(), directory.getValue()));
   }
 
   private void releaseReservation() {

@@ -73,17 +73,26 @@ public final class DirectorySplitter {
     if (shardCount == 1 || !activeDirectoryIds.add(directoryId)) {
       return CompletableFuture.completedFuture(null);
     }
-    return Futures.call(() -> split(directoryId))
+    return Futures.call(() -> countSlots(directoryId))
+        .thenCompose(slotCount -> split(directoryId, slotCount))
         .whenComplete((timestamp, failure) -> activeDirectoryIds.remove(directoryId))
         .thenRun(() -> {});
   }
 
-  private CompletableFuture<Long> split(long directoryId) {
+  private CompletableFuture<Long> countSlots(long directoryId) {
+    return timestamps
+        .takeTimestamp()
+        .thenCompose(timestamp -> reader.getSlots(directoryId, List.of(), timestamp, timestamp))
+        .thenApply(DirectoryRead::slotCount);
+  }
+
+  /** {@code slotCount} extends the timeout of the lock, which must outlast the scan. */
+  private CompletableFuture<Long> split(long directoryId, long slotCount) {
     var target = new Layout(directoryId, shardCount, 0, config.partitionCount());
     TwoPhaseCommit transaction =
         committer.beginTwoPhase(/* background= */ false, /* deferrable= */ false);
     Update lock = Update.newBuilder().addShards(newShardUpdate(directoryId)).build();
-    long weight = 4L * config.splitThreshold();
+    long weight = 4 * Math.max(slotCount, config.splitThreshold());
     CompletableFuture<?> prepared =
         transaction
             .prepare(Map.of(target.getShardPartition(0), List.of(lock)), weight)

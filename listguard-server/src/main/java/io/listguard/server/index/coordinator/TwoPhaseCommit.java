@@ -1,6 +1,7 @@
 package io.listguard.server.index.coordinator;
 
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
@@ -41,6 +42,7 @@ final class TwoPhaseCommit {
   private final boolean deferrable;
   private final Queue<DeferredPrepare> deferredPrepares = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Integer> chunkCounts = new ConcurrentSkipListMap<>();
+  private volatile long lockDeadlineNanos;
 
   /** With {@code deferrable}, partitions may defer their prepares. */
   TwoPhaseCommit(
@@ -67,6 +69,8 @@ final class TwoPhaseCommit {
    */
   CompletableFuture<List<Void>> prepare(Map<Integer, List<Update>> chunks, long totalWeight) {
     long timeoutMillis = BASE_TIMEOUT.toMillis() + totalWeight / 4;
+    lockDeadlineNanos =
+        partitions.getScheduler().nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
     return Futures.mapAll(
         chunks.entrySet(),
         entry -> {
@@ -109,8 +113,18 @@ final class TwoPhaseCommit {
             })
         .thenCompose(
             unused ->
-                sequencer.commit(
-                    commit.setTransactionId(id).addAllDeferredPrepares(deferredPrepares).build()))
+                sequencer
+                    .commit(
+                        commit
+                            .setTransactionId(id)
+                            .addAllDeferredPrepares(deferredPrepares)
+                            .build())
+                    .whenComplete(
+                        (outcome, failure) -> {
+                          if (failure != null) {
+                            resolveUnknownOutcome();
+                          }
+                        }))
         .thenApply(
             outcome -> {
               resolve(outcome);
@@ -120,6 +134,17 @@ final class TwoPhaseCommit {
               }
               return outcome.getCommitTimestamp();
             });
+  }
+
+  /** The partitions would do the same, but only when the locks time out. */
+  private void resolveUnknownOutcome() {
+    Scheduler scheduler = partitions.getScheduler();
+    if (scheduler.nanoTime() - lockDeadlineNanos < 0) {
+      Futures.addCallback(
+          sequencer.abort(id),
+          this::resolve,
+          failure -> scheduler.schedule(BASE_TIMEOUT, this::resolveUnknownOutcome));
+    }
   }
 
   private RuntimeException abortTransaction(Throwable failure) {
