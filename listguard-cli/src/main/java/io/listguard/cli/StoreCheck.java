@@ -65,17 +65,28 @@ final class StoreCheck implements AutoCloseable {
   private final List<String> createdKeys = new ArrayList<>();
   private final List<MultipartUpload> createdUploads = new ArrayList<>();
   private final List<Result> results = new ArrayList<>();
-  private final S3ObjectStore connection;
+  private final Supplier<CompletableFuture<Boolean>> versioningReader;
   private final ObjectStore store;
   private final Duration lagBound;
 
   StoreCheck(S3Config config, Duration lagBound) {
+    this(new S3ObjectStore(config), lagBound);
+  }
+
+  private StoreCheck(S3ObjectStore connection, Duration lagBound) {
+    this(connection, connection::isVersioned, lagBound);
+  }
+
+  StoreCheck(
+      ObjectStore connection,
+      Supplier<CompletableFuture<Boolean>> versioningReader,
+      Duration lagBound) {
     this.lagBound = lagBound;
-    connection = new S3ObjectStore(config);
+    this.versioningReader = versioningReader;
     store = new RetryingObjectStore(connection, scheduler, RETRY_TIMEOUT);
   }
 
-  /** With {@code quick}, it omits the probes that wait for the store's listings. */
+  /** With {@code quick}, no probe waits for the store's listings. */
   List<Result> runProbes(boolean quick) {
     runProbe("access", this::probeAccess);
     if (hasFailure(results)) {
@@ -88,9 +99,9 @@ final class StoreCheck implements AutoCloseable {
     runProbe("multipart copy", this::probeMultipartCopy);
     runProbe("attributes", this::probeAttributes);
     runProbe("versioning", this::probeVersioning);
+    runProbe("listing order", () -> probeOrder(quick));
+    runProbe("backslash", () -> probeBackslash(quick));
     if (!quick) {
-      runProbe("listing order", this::probeOrder);
-      runProbe("backslash", this::probeBackslash);
       runProbe("lag", this::probeLag);
     }
     runProbe("batch delete", this::deleteCreatedObjects);
@@ -290,7 +301,7 @@ final class StoreCheck implements AutoCloseable {
   }
 
   private Outcome probeVersioning() {
-    CompletableFuture<Boolean> versioned = connection.isVersioned();
+    CompletableFuture<Boolean> versioned = versioningReader.get();
     if (versioned.handle((value, failure) -> failure != null).join()) {
       return new Outcome(Verdict.WARNING, "The bucket's versioning state is not readable.");
     }
@@ -315,27 +326,40 @@ final class StoreCheck implements AutoCloseable {
         .toList();
   }
 
-  private Outcome probeOrder() {
+  /** With {@code quick}, {@code listed} may lack names, because the listing may lag. */
+  private static boolean matchesNames(List<String> listed, List<String> expected, boolean quick) {
+    return listed.equals(quick ? expected.stream().filter(listed::contains).toList() : expected);
+  }
+
+  private boolean checkListing(BooleanSupplier condition, boolean quick) {
+    return quick ? condition.getAsBoolean() : measureLag(condition).isPresent();
+  }
+
+  private Outcome probeOrder(boolean quick) {
     ORDERED_NAMES.forEach(name -> createObject("order/" + name));
     return judgeCondition(
-        measureLag(
-                () ->
-                    listNames("order/", "", 2).equals(ORDERED_NAMES)
-                        && listNames("order/", ORDERED_NAMES.get(1), 3)
-                            .equals(ORDERED_NAMES.subList(2, ORDERED_NAMES.size())))
-            .isPresent(),
+        checkListing(
+            () ->
+                matchesNames(listNames("order/", "", 2), ORDERED_NAMES, quick)
+                    && matchesNames(
+                        listNames("order/", ORDERED_NAMES.get(1), 3),
+                        ORDERED_NAMES.subList(2, ORDERED_NAMES.size()),
+                        quick),
+            quick),
         "Pages and start-after follow the order of UTF-8 bytes.",
         Verdict.FAILURE,
         "Keys are changed, skipped or out of order, so merged listings can be wrong: "
             + listNames("order/", "", 2));
   }
 
-  private Outcome probeBackslash() {
-    createObject("backslash/a\\b");
+  private Outcome probeBackslash(boolean quick) {
+    String key = createObject("backslash/a\\b").key();
     return judgeCondition(
-        measureLag(() -> listNames("backslash/", "", 2).equals(List.of("a\\b"))).isPresent(),
+        findRefusal(store.headObject(key.replace('\\', '/'))).isPresent()
+            && checkListing(
+                () -> matchesNames(listNames("backslash/", "", 2), List.of("a\\b"), quick), quick),
         "It is kept in a key.",
-        Verdict.WARNING,
+        Verdict.FAILURE,
         "It is changed in a key, so the copy of a file with such a name can replace another file.");
   }
 

@@ -15,5 +15,7 @@ public enum Quirk {
   /** MinIO: while the object {@code a} exists, no key under {@code a/} is listed. */
   OBJECT_HIDES_PREFIX,
   /** MinIO: a listing gets 400 if its prefix or start key has the component "." or "..". */
-  REJECTED_DOT_COMPONENTS
+  REJECTED_DOT_COMPONENTS,
+  /** SeaweedFS: a page is sorted name by name, which puts {@code a/b} before {@code a-}. */
+  DIRECTORY_ORDER
 }

@@ -24,6 +24,7 @@ import io.listguard.simulator.proto.StoredObject;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -247,6 +248,12 @@ final class SimulatedBucket implements S3Backend {
                       page.getListedCount(),
                       startKey.toStringUtf8(),
                       resumeKey.toStringUtf8()));
+              if (hasQuirk(Quirk.DIRECTORY_ORDER)) {
+                objects.sort(
+                    Comparator.comparing(
+                        object -> ByteString.copyFromUtf8(object.key().replace('/', '\0')),
+                        Keys.ORDER));
+              }
               return new ListPage(
                   objects,
                   commonPrefixes,
