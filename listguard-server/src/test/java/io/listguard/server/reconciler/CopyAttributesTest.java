@@ -17,6 +17,7 @@ import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -291,7 +292,47 @@ class CopyAttributesTest {
     fixture.renamePath("/directory/first", "/directory/second");
     assertThat(fixture.awaitIdle("/")).isEmpty();
 
-    assertThat(reads).containsExactly("headObject");
+    assertThat(reads).containsExactly("headObject", "readGrants");
     assertThat(fixture.bucket.getRequestCount(S3Operation.COPY)).isEqualTo(2);
+  }
+
+  @Test
+  void aclThatWasSetDirectlyOnAClientsFileSurvivesARename() {
+    putThroughClient("/first", "content", ObjectMetadata.EMPTY);
+    fixture.assertConvergesTo(Map.of("first", "content"));
+    // The simulator has no PutObjectAcl.
+    Map<String, String> grant = Map.of("x-amz-grant-read", "id=\"reader\"");
+    putDirectly(
+        "first",
+        "content",
+        fixture
+            .bucket
+            .awaitRequest(store -> store.headObject("first"))
+            .metadata()
+            .withHeaders(grant));
+    fixture.renamePath("/first", "/second");
+    fixture.assertConvergesTo(Map.of("second", "content"));
+    assertThat(readAttributes("second").headers()).isEqualTo(grant);
+  }
+
+  @Test
+  @KnownIssue(id = "K5", failure = "the encryption context of the copy")
+  void adoptedObjectKeepsItsEncryptionContext() {
+    Map<String, String> copiedHeaders = new HashMap<>();
+    fixture.bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("copyObject")) {
+            copiedHeaders.putAll(((ObjectMetadata) arguments[2]).headers());
+          }
+        });
+    putDirectly(
+        "source",
+        "content",
+        METADATA.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, "e30=")));
+    fixture.renamePath("/source", "/renamed");
+    fixture.assertConvergesTo(Map.of("renamed", "content"));
+    assertThat(copiedHeaders)
+        .as("the encryption context of the copy")
+        .containsEntry(ObjectMetadata.ENCRYPTION_CONTEXT, "e30=");
   }
 }

@@ -33,7 +33,7 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
   private static final Set<String> DEFAULT_CONTENT_TYPES =
       Set.of("", "binary/octet-stream", "application/octet-stream");
 
-  private static boolean isClientUpload(FileEntry file) {
+  public static boolean isClientUpload(FileEntry file) {
     return !StagingKeys.isNaturalKey(file.getObjectKey()) && file.getObjectEtag().isEmpty();
   }
 
@@ -72,7 +72,9 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
               // A single copy keeps even the tags that the store does not count.
               boolean readsTags =
                   !described || head.tagCount() > 0 || file.getLength() > maxSingleCopyBytes;
-              boolean readsGrants = !described || hasGrants(file.getHeadersMap());
+              // HEAD does not show that an ACL was set directly.
+              boolean readsGrants =
+                  !described || !isClientUpload(file) || hasGrants(file.getHeadersMap());
               return addSubresources(file.getObjectKey(), metadata, readsTags, readsGrants);
             });
   }

@@ -1,0 +1,76 @@
+package io.listguard.server.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that follow from what a store can tell or do. */
+class StoreLimitsTest {
+  private static final Duration LAG = ReconcilerFixture.LAG;
+  private static final String PROBLEMS = "the problems that stop convergence";
+
+  private final ReconcilerFixture fixture =
+      new ReconcilerFixture(1, 200, Map.of(), store -> store.putObject("d/f", "old"));
+  private final TestBucket bucket = fixture.bucket;
+
+  @Test
+  @KnownIssue(id = "K15", failure = "the listing after the retention")
+  void deletedFileStaysHiddenAtAnyLag() {
+    List<ObjectSummary> deleted = bucket.getControl().listTruth("d/f");
+    fixture.deletePath("/d/f");
+    fixture.world.runFor(LAG.multipliedBy(300));
+    bucket.setStaleObjects(deleted);
+    assertThat(fixture.listKeys()).as("the listing after the retention").containsExactly("d/");
+  }
+
+  @Test
+  @KnownIssue(id = "K25", failure = PROBLEMS)
+  void renamedArchivedObjectConverges() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.ARCHIVE_CLASSES.key(), "GLACIER"));
+    bucket.putObject(
+        "archived",
+        "content",
+        ObjectMetadata.EMPTY.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER")));
+    fixture.world.runFor(LAG);
+    fixture.renamePath("/archived", "/renamed");
+    assertThat(fixture.awaitIdle("/renamed")).as(PROBLEMS).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "K25", failure = PROBLEMS)
+  void overwriteThatFollowsADirectWriteAtOnceConverges() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    fixture.world.runFor(LAG.multipliedBy(3));
+    bucket.putObject("d/f", "direct");
+    fixture.putFile("/d/f", "client");
+    assertThat(fixture.awaitIdle("/d")).as(PROBLEMS).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "K35", failure = PROBLEMS)
+  void keyThatARenameMakesTooLongConverges() {
+    fixture.putFile("/d/" + "f".repeat(600), "content");
+    String destination = "/" + "e".repeat(600);
+    fixture.renamePath("/d", destination);
+    assertThat(fixture.awaitIdle(destination)).as(PROBLEMS).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "K41", failure = "the lag violations")
+  void directDeleteOfAnUnverifiedCopyRaisesNoLagAlarm() {
+    fixture.putFile("/d/new", "content");
+    fixture.world.runUntil(
+        () -> !bucket.getControl().listTruth("d/new").isEmpty(), Duration.ofMinutes(1));
+    bucket.deleteObject("d/new");
+    fixture.assertConvergesTo(Map.of("d/f", "old", "d/new", "content"));
+    assertThat(fixture.getLagViolationCount()).as("the lag violations").isZero();
+  }
+}
