@@ -25,6 +25,7 @@ final class RestoredDirectory {
   private final String prefix;
   private final long modificationTimeMillis;
   private final MarkerState markerState;
+  private final long markerDeletedSecond;
   private final boolean backed;
   private final RestoredPage.Builder page = RestoredPage.newBuilder();
   private int pageBytes;
@@ -39,6 +40,7 @@ final class RestoredDirectory {
     this.name = name;
     modificationTimeMillis = entry.getModificationTimeMillis();
     markerState = entry.getDirectory().getMarkerState();
+    markerDeletedSecond = entry.getDirectory().getMarkerDeletedEpochSecond();
     prefix = parent == null ? "" : parent.prefix + name + "/";
     id = parent == null ? DirectoryIds.ROOT : 0;
     // Any other directory would need a hold to keep its backing prefix.
@@ -100,6 +102,7 @@ final class RestoredDirectory {
           .setModificationTimeMillis(modificationTimeMillis)
           .getDirectoryBuilder()
           .setMarkerState(markerState)
+          .setMarkerDeletedEpochSecond(markerDeletedSecond)
           .setBackingPrefix(backed ? prefix : "");
       id = requireNonNull(parent).sendPage(creation);
     }

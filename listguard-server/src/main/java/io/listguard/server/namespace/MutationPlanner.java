@@ -214,14 +214,14 @@ final class MutationPlanner {
   }
 
   private void setMarkerState(Position position, Entry entry, MarkerState state) {
-    if (entry.getDirectory().getMarkerState() != state) {
+    DirectoryEntry.Builder directory = entry.getDirectory().toBuilder().setMarkerState(state);
+    if (state == MarkerState.MARKER_DELETED && DirectoryIds.isBacked(directory.getDirectoryId())) {
+      directory.setMarkerDeletedEpochSecond(listener.estimateStoreTime().latestSecond());
+    }
+    if (!directory.build().equals(entry.getDirectory())) {
       // Nodes cache a directory's entry until it moves.
       recordMove(entry);
-      inputs.setEntry(
-          position,
-          entry.toBuilder()
-              .setDirectory(entry.getDirectory().toBuilder().setMarkerState(state))
-              .build());
+      inputs.setEntry(position, entry.toBuilder().setDirectory(directory).build());
     }
   }
 

@@ -8,6 +8,7 @@ import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import java.util.List;
@@ -28,6 +29,18 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
             || (kind == Removal.Kind.EMPTY_DIRECTORY && hasContent));
   }
 
+  /**
+   * Returns whether a client's delete of its directory's marker at {@code second}, or 0, covered
+   * it.
+   */
+  private static boolean isDeleted(String key, Marker marker, long second) {
+    return second != 0 && key.endsWith("/") && marker.getEpochSecond() <= second;
+  }
+
+  public static boolean isDeleted(StoredRow marker, long second) {
+    return isDeleted(MarkerRows.getObjectKey(marker), marker.parse(Marker.parser()), second);
+  }
+
   public static Marker.Builder describeMarker(ObjectSummary object) {
     return Marker.newBuilder()
         .setEtag(object.etag())
@@ -35,9 +48,13 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
         .setEpochSecond(object.lastModified().getEpochSecond());
   }
 
-  /** Returns the directory's marker rows and, if it is merged, the markers that it would adopt. */
+  /**
+   * Returns the directory's marker rows and, if it is merged, the markers that it would adopt. It
+   * omits those that a client has deleted.
+   */
   public CompletableFuture<List<Marker>> findMarkers(IndexedDirectory directory, long timestamp) {
     long id = directory.getId();
+    long deletedSecond = directory.entry().getDirectory().getMarkerDeletedEpochSecond();
     return rows.index()
         .getDirectories()
         .isMerged(id, timestamp)
@@ -51,8 +68,16 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
             (unowned, indexed) ->
                 Stream.concat(
                         unowned.stream()
+                            .filter(
+                                object ->
+                                    !isDeleted(
+                                        object.key(),
+                                        describeMarker(object).build(),
+                                        deletedSecond))
                             .map(object -> describeMarker(object).setAdopted(true).build()),
-                        indexed.stream().map(row -> row.parse(Marker.parser())))
+                        indexed.stream()
+                            .filter(row -> !isDeleted(row, deletedSecond))
+                            .map(row -> row.parse(Marker.parser())))
                     .toList());
   }
 

@@ -249,6 +249,7 @@ public record WorkRecorder(
             transaction,
             createDirectoryTask(directory, prefix, Duration.ZERO)
                 .setRemoval(removal)
+                .setMarkerDeletedEpochSecond(directory.getMarkerDeletedEpochSecond())
                 .addAllRenameEpochSeconds(parentRenames.descendTo(directory).seconds())
                 .build());
   }

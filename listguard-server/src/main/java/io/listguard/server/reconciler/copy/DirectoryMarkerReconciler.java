@@ -10,8 +10,10 @@ import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.marker.MarkerFinder;
 import io.listguard.server.bucket.marker.MarkerRows;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.Marker;
@@ -32,7 +34,10 @@ import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceService;
 import java.time.Duration;
 import java.util.List;
@@ -149,6 +154,8 @@ public final class DirectoryMarkerReconciler {
         row -> {
           Marker marker = row.parse(Marker.parser());
           if (!marker.getAdopted()
+              || MarkerFinder.isDeleted(
+                  row, view.directory().entry().getDirectory().getMarkerDeletedEpochSecond())
               || MarkerRows.getMarkerKeys(view.prefix()).contains(MarkerRows.getObjectKey(row))) {
             return completedFuture(false);
           }
@@ -256,6 +263,11 @@ public final class DirectoryMarkerReconciler {
                             .contains(MarkerRows.getObjectKey(marker))
                         || !(needed || marker.parse(Marker.parser()).getAdopted()))
             .toList();
+    if (view.directory().entry().getDirectory().getMarkerState() == MarkerState.UNMARKED
+        && obsolete.stream().anyMatch(marker -> marker.parse(Marker.parser()).getAdopted())) {
+      // The next task releases the marker, once readers no longer depend on its row.
+      return markDirectory(view).thenCompose(unused -> queueTask(view, List.of()));
+    }
     boolean missing = needed && obsolete.size() == markers.size();
     if (!obsolete.isEmpty() || (missing && task == null)) {
       // The new task checks again, since the directory may have become empty meanwhile.
@@ -276,6 +288,34 @@ public final class DirectoryMarkerReconciler {
                 // before
                 // the tasks of the slots that emptied the directory end.
                 handled || view.slots().isEmpty() ? changes.commit() : queueTask(view, List.of()));
+  }
+
+  /**
+   * Records in the directory's entry that it has an explicit marker, which a rename does not copy.
+   */
+  private CompletableFuture<Long> markDirectory(DirectoryView view) {
+    IndexedDirectory directory = view.directory();
+    List<Long> ancestorIds = directory.pathIds().subList(0, directory.pathIds().size() - 1);
+    var key =
+        new SlotKey(
+            ancestorIds.isEmpty() ? DirectoryIds.ROOT : ancestorIds.get(ancestorIds.size() - 1),
+            directory.path().getName());
+    return index
+        .getDirectories()
+        .getSlots(key.directoryId(), List.of(key.name()), view.timestamp(), view.timestamp())
+        .thenCompose(
+            read -> {
+              Slot slot = read.slots().get(0).getSlot();
+              Entry.Builder entry = slot.getEntry().toBuilder();
+              entry.getDirectoryBuilder().setMarkerState(MarkerState.MARKED);
+              Transaction transaction = index.beginBackgroundTransaction();
+              transaction.requireUnmoved(ancestorIds, view.timestamp());
+              transaction.requireVersion(key, slot.getVersion());
+              transaction.putEntry(key, entry.build());
+              // Nodes cache a directory's entry until it is invalidated.
+              transaction.recordInvalidation(directory.getId());
+              return transaction.commit();
+            });
   }
 
   private CompletableFuture<Void> queueTask(DirectoryView view, List<StoredRow> obsoleteMarkers) {

@@ -177,7 +177,8 @@ public record DirectoryPurger(
 
   private void purgeMarker(Transaction transaction, StoredRow marker, DirectoryTask task) {
     Removal removal = task.getRemoval();
-    if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())) {
+    if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())
+        && !MarkerFinder.isDeleted(marker, task.getMarkerDeletedEpochSecond())) {
       marker.delete(transaction);
       rowKeys.locateOwnershipRow(MarkerRows.getObjectKey(marker)).delete(transaction);
     } else {
