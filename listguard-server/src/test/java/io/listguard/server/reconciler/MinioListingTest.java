@@ -93,4 +93,29 @@ class MinioListingTest {
     assertThat(String.join(" ", pages.stream().flatMap(ListPage::streamKeys).toList()))
         .isEqualTo(expectedKeys);
   }
+
+  @Test
+  void fileThatIsMovedUnderItsOwnNameConverges() {
+    ReconcilerFixture fixture = startCluster("report");
+    fixture.renamePath("/report", "/_tmp.report");
+    fixture.createDirectory("/report");
+    fixture.renamePath("/_tmp.report", "/report/part");
+    fixture.assertConvergesTo(Map.of("report/part", "report"));
+    assertThat(fixture.getLagViolationCount()).isZero();
+  }
+
+  @Test
+  void copyThatIsNeverListedIsReported() {
+    ReconcilerFixture fixture = startCluster();
+    fixture.createDirectory("/d");
+    fixture.bucket.putObject("d", "direct");
+    fixture.putFile("/d/f", "content");
+    assertThat(fixture.awaitIdle("/d"))
+        .singleElement()
+        .asString()
+        .contains("does not list", "'d/f'");
+    fixture.bucket.deleteObject("d");
+    fixture.world.runFor(LAG.multipliedBy(5));
+    fixture.assertConvergesTo(Map.of("d/f", "content"));
+  }
 }

@@ -212,4 +212,24 @@ class RetainedTombstoneTest {
     assertThat(fixture.awaitIdle("/")).isEmpty();
     assertThat(fixture.listKeys()).doesNotContain(parent + "/old/");
   }
+
+  @Test
+  void directoryWhoseMarkerWasWrittenTwiceStaysDeleted() {
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(),
+                "worst-case",
+                SimulatorSettings.LIST_LAG.key(),
+                "15s"));
+    fixture.createDirectory("/d/new");
+    fixture.awaitIdle("/d/new");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(fixture.resolveTarget("/d/new"))));
+    fixture.awaitIdle("/d");
+    assertThat(fixture.listKeys()).doesNotContain("d/new/");
+    assertThat(bucket.getContents()).doesNotContainKey("d/new/");
+  }
 }

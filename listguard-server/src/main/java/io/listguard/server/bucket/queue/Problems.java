@@ -30,4 +30,10 @@ public final class Problems {
   public static String describeRejectedRead(String key, ObjectStoreException rejection) {
     return "Cannot check the object at '" + key + "': " + rejection.getMessage();
   }
+
+  public static String describeUnlistedCopy(String key) {
+    return "The store has the copy at '"
+        + key
+        + "' but does not list it. On MinIO, remove every version of the object that has the name of a directory above it";
+  }
 }

@@ -25,6 +25,7 @@ import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.reconciler.claim.ClaimObservation.ObjectState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -231,6 +232,8 @@ public record ClaimDecider(
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (observed.state() == ObjectState.NONE) {
         retry(settled, getSource(claim));
+      } else if (observed.state() == ObjectState.UNLISTED) {
+        postpone(settled, Problems.describeUnlistedCopy(settled.key()));
       } else if (observed.state() == ObjectState.FOREIGN) {
         postponeForForeignObject(settled);
       } else if (rejectedCopies.containsKey(settled.key())) {
@@ -275,7 +278,8 @@ public record ClaimDecider(
     private void discardWrite(ClaimObservation listed) {
       SettledClaim settled = listed.settled();
       ClaimObservation observed =
-          classifier.predatesWrite(settled.claim(), listed.getEpochSecond())
+          listed.state() == ObjectState.UNLISTED
+                  || classifier.predatesWrite(settled.claim(), listed.getEpochSecond())
               ? new ClaimObservation(settled, ObjectState.NONE, listed.object())
               : listed;
       long latestSecond = classifier.getLatestOwnSecond(settled.claim());
@@ -285,13 +289,11 @@ public record ClaimDecider(
       }
       Claim.Builder delete =
           Claim.newBuilder().setId(settled.claim().getId()).setEtag(settled.claim().getEtag());
-      // After several attempts the listing may show the object of an earlier one.
+
       delete
           .getVersionsBuilder()
-          .setEpochSecond(
-              observed.state() == ObjectState.NONE || settled.claim().getAttemptCount() > 1
-                  ? latestSecond
-                  : observed.getEpochSecond());
+          .setNeedsHeadCheck(DirectoryIds.isBacked(settled.claim().getWrite().getDirectoryId()))
+          .setEpochSecond(classifier.getWrittenSecond(observed));
       resolveDelete(
           new ClaimObservation(settled.withClaim(delete), observed.state(), observed.object()));
     }
@@ -310,7 +312,10 @@ public record ClaimDecider(
           postponeForForeignObject(settled);
         }
       } else if (observed.state() == ObjectState.NONE
-          && (claim.getAcknowledged() || !claim.getProblem().isEmpty())) {
+          && (claim.getAcknowledged()
+              || !claim.getProblem().isEmpty()
+              // A repeated DELETE of an absent key could hit only its producer's next write.
+              || (claim.getVersions().getAdopted() && claim.getAttemptCount() > 0))) {
         getDecision(settled).verifiedDeletes.add(settled);
       } else {
         if (claim.getAcknowledged()) {

@@ -129,7 +129,10 @@ public record ClaimFinisher(
         ReconcilerKeys.locateMarker(slot.directoryId(), key)
             .put(
                 transaction,
-                MarkerFinder.describeMarker(observed.object()).setAdopted(source != null).build());
+                MarkerFinder.describeMarker(observed.object())
+                    .setEpochSecond(classifier.getWrittenSecond(observed))
+                    .setAdopted(source != null)
+                    .build());
         if (source != null) {
           MarkerRows.releaseMarker(transaction, recorder, source, /* anyBeforeSecond= */ 0);
         }

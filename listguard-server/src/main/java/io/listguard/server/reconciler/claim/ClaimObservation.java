@@ -9,6 +9,8 @@ record ClaimObservation(SettledClaim settled, ObjectState state, ObjectSummary o
     NONE,
     EXPECTED,
     FOREIGN,
+    /** HEAD shows the copy, which no LIST has shown in several attempts. */
+    UNLISTED,
     /** The store rejects the HEAD that would identify the object. The claim has the problem. */
     UNREADABLE
   }

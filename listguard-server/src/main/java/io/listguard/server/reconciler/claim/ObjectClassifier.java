@@ -16,12 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the object at a claimed key is the one that the claim wrote or is to delete. */
 public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
+  /** Each attempt takes more than a lag bound. After this many, lag is an unlikely cause. */
+  private static final int MAX_UNLISTED_ATTEMPTS = 6;
+
   CompletableFuture<ClaimObservation> classifyObject(
       SettledClaim settled, @Nullable ObjectSummary object) {
     if (object == null) {
-      return completedFuture(
-          new ClaimObservation(
-              settled, ObjectState.NONE, new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
+      return isUnlistedCopy(settled)
+          .thenApply(
+              unlisted ->
+                  new ClaimObservation(
+                      settled,
+                      unlisted ? ObjectState.UNLISTED : ObjectState.NONE,
+                      new ObjectSummary(settled.key(), 0, "", Instant.EPOCH)));
     }
     return recoverRejection(
         settled,
@@ -31,6 +38,15 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
                 expected ->
                     new ClaimObservation(
                         settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object)));
+  }
+
+  private CompletableFuture<Boolean> isUnlistedCopy(SettledClaim settled) {
+    Claim claim = settled.claim();
+    return claim.hasWrite() && claim.getAttemptCount() >= MAX_UNLISTED_ATTEMPTS
+        ? probe
+            .findHead(settled.key())
+            .thenApply(head -> head.isPresent() && ObjectWriter.hasStamp(head.get(), claim))
+        : completedFuture(false);
   }
 
   private static CompletableFuture<ClaimObservation> recoverRejection(
@@ -119,5 +135,15 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
     return claim.getDeadlineEpochSecond() == 0
         ? Long.MAX_VALUE
         : config.getLatestWriteSecond(claim.getDeadlineEpochSecond());
+  }
+
+  /**
+   * Returns the latest date of a write's object. The listing may show that of an earlier attempt.
+   */
+  long getWrittenSecond(ClaimObservation observed) {
+    Claim claim = observed.settled().claim();
+    return observed.state() == ObjectState.NONE || claim.getAttemptCount() > 1
+        ? getLatestOwnSecond(claim)
+        : observed.getEpochSecond();
   }
 }

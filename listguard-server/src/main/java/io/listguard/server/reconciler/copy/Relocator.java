@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.SlotTask;
@@ -27,9 +29,13 @@ import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
+import io.listguard.server.bucket.write.CopyAttributes;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.Slot;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,8 +70,10 @@ public record Relocator(
     ClaimSender sender) {
   private static final String SUCCESS_NAME = "_SUCCESS";
 
-  /** Allows for the clocks of the nodes that dated {@code _SUCCESS} and its siblings. */
-  private static final long MODIFICATION_TIME_MARGIN_MILLIS = 5000;
+  /**
+   * A tool that uploads a tree concurrently may commit {@code _SUCCESS} just before its siblings.
+   */
+  private static final Duration CONCURRENT_UPLOAD_MARGIN = Duration.ofSeconds(5);
 
   /** The check is repeated at every scan, and usually ends at its first file. */
   private static final int OUTPUT_CHECK_PAGE_SIZE = 256;
@@ -157,6 +165,7 @@ public record Relocator(
           .filter(key -> !StoreProbe.isWithinKeyLimit(key))
           .forEach(key -> rejectCopy(key, Problems.describeLongKey(key)));
       return deferEarlySuccessFile()
+          .thenCompose(unused -> deferKeysUnderOwnedObject())
           .thenCompose(unused -> deferReferencedKeys())
           .thenCompose(unused -> claimAbsentKeys());
     }
@@ -174,6 +183,23 @@ public record Relocator(
                   keys.stream()
                       .filter(key -> !unreferenced.contains(key))
                       .forEach(this::deferCopy));
+    }
+
+    /** MinIO would not list the copy of a file whose source may be what keeps that object owned. */
+    private CompletableFuture<Void> deferKeysUnderOwnedObject() {
+      List<String> keys =
+          List.copyOf(Maps.filterValues(candidates, this::occupiesNaturalKey).keySet());
+      if (keys.isEmpty()) {
+        return completedFuture(null);
+      }
+      return rowFinder
+          .findOwned(ReconcilerKeys.getAncestorKeys(view.prefix()))
+          .thenAccept(
+              owned -> {
+                if (!owned.isEmpty()) {
+                  keys.forEach(this::deferCopy);
+                }
+              });
     }
 
     private CompletableFuture<List<ClaimAttempt>> claimAbsentKeys() {
@@ -197,11 +223,10 @@ public record Relocator(
       if (!candidates.containsKey(key)) {
         return completedFuture(null);
       }
-      long createdMillis = view.getSlot(SUCCESS_NAME).getEntry().getModificationTimeMillis();
       return areFilesAtNaturalKeys(
-              view.directory().getId(),
+              view.directory().entry().getDirectory(),
               view.prefix(),
-              createdMillis + MODIFICATION_TIME_MARGIN_MILLIS)
+              view.getSlot(SUCCESS_NAME).getVersion() + CONCURRENT_UPLOAD_MARGIN.toNanos())
           .thenAccept(
               atNaturalKeys -> {
                 if (!atNaturalKeys) {
@@ -260,9 +285,35 @@ public record Relocator(
     }
   }
 
-  /** Returns whether the subtree's files up to {@code latestMillis} are at their natural keys. */
+  /**
+   * Returns whether the subtree's files, except the uploads after {@code latestVersion}, are at
+   * their natural keys.
+   */
   private CompletableFuture<Boolean> areFilesAtNaturalKeys(
-      long directoryId, String prefix, long latestMillis) {
+      DirectoryEntry directory, String prefix, long latestVersion) {
+    long id = directory.getDirectoryId();
+    CompletableFuture<Boolean> awaitsImport =
+        DirectoryIds.isBacked(id) && !directory.getBackingPrefix().equals(prefix)
+            ? index
+                .takeTimestamp()
+                .thenCompose(timestamp -> index.getDirectories().isMerged(id, timestamp))
+            : completedFuture(false);
+    return awaitsImport.thenCompose(
+        merged ->
+            merged ? completedFuture(false) : areEntriesAtNaturalKeys(id, prefix, latestVersion));
+  }
+
+  /**
+   * An import or a copy also gives a slot a new version, so only that of an upload dates its file.
+   */
+  private static boolean isUploadAfter(Slot slot, long version) {
+    return slot.getVersion() > version
+        && slot.getEntry().hasFile()
+        && CopyAttributes.isClientUpload(slot.getEntry().getFile());
+  }
+
+  private CompletableFuture<Boolean> areEntriesAtNaturalKeys(
+      long directoryId, String prefix, long latestVersion) {
     return views.scanSlots(
         directoryId,
         /* tombstones= */ false,
@@ -273,7 +324,7 @@ public record Relocator(
             Entry entry = named.getSlot().getEntry();
             if (named.getName().equals(SUCCESS_NAME)
                 || WorkRecorder.isTemporaryName(named.getName())
-                || entry.getModificationTimeMillis() > latestMillis) {
+                || isUploadAfter(named.getSlot(), latestVersion)) {
               continue;
             }
             if (entry.hasDirectory()) {
@@ -289,9 +340,10 @@ public record Relocator(
                     if (child == null) {
                       return completedFuture(false);
                     }
-                    long childId = child.getSlot().getEntry().getDirectory().getDirectoryId();
                     return areFilesAtNaturalKeys(
-                            childId, prefix + child.getName() + "/", latestMillis)
+                            child.getSlot().getEntry().getDirectory(),
+                            prefix + child.getName() + "/",
+                            latestVersion)
                         .thenAccept(atNaturalKeys::set)
                         .thenApply(unused -> atNaturalKeys.get());
                   })
