@@ -1,7 +1,10 @@
 package io.listguard.server.namespace;
 
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.coordinator.Transaction;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,4 +25,12 @@ public interface NamespaceListener extends StoreRecords {
       Transaction transaction, Position position, FileEntry file, String principal, long timestamp);
 
   void recordChange(Transaction transaction, NamespaceChange change);
+
+  /**
+   * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
+   * {@code timeout}. It never fails.
+   */
+  default CompletableFuture<Void> finishDeletes(List<Delete> deletes, Duration timeout) {
+    return CompletableFuture.completedFuture(null);
+  }
 }

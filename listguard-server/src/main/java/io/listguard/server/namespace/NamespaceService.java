@@ -5,6 +5,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -15,6 +16,7 @@ import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -161,9 +163,21 @@ public final class NamespaceService {
                     new MutationPlanner.Caller(principal, fromGateway),
                     conflictTimeout)
                 .run();
-    return request.hasBatch()
-        ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
-        : Futures.call(call);
+    long startNanos = scheduler.nanoTime();
+    CompletableFuture<MutationResponse> applied =
+        request.hasBatch()
+            ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
+            : Futures.call(call);
+    List<Delete> deletes =
+        request.hasDelete() ? List.of(request.getDelete()) : request.getBatch().getDeletesList();
+    return deletes.isEmpty()
+        ? applied
+        : applied.thenCompose(
+            response ->
+                listener
+                    .finishDeletes(
+                        deletes, conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                    .thenApply(unused -> response));
   }
 
   /** A resent batch shares the result of its running copy, because planning it takes seconds. */

@@ -57,6 +57,7 @@ import io.listguard.server.reconciler.claim.UploadFence;
 import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
 import io.listguard.server.reconciler.copy.MovedDirectoryWalker;
 import io.listguard.server.reconciler.copy.Relocator;
+import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.reconciler.delete.DirectoryPurger;
 import io.listguard.server.reconciler.delete.UnlistedDeleter;
 import io.listguard.server.reconciler.prune.Pruner;
@@ -84,6 +85,7 @@ public final class Reconciler implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final ReconcilerConfig config;
+  private final ReconcilerListener listener;
   private final NamespaceService namespace;
   private final Index index;
   private final ObjectStore store;
@@ -119,6 +121,7 @@ public final class Reconciler implements AutoCloseable {
   public Reconciler(
       ReconcilerListener listener, NamespaceService namespace, IntPredicate isLeader) {
     this.namespace = namespace;
+    this.listener = listener;
     recorder = listener.recorder;
     scheduler = recorder.scheduler();
     config = recorder.config();
@@ -204,6 +207,14 @@ public final class Reconciler implements AutoCloseable {
         new ObjectWriter(scheduler, store, ownership::limitDeadline, config.maxSingleCopyBytes());
     var sender =
         new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
+    // Its sender has its own permits, so that no client waits behind the backlog.
+    listener.deleter =
+        new AdoptedObjectDeleter(
+            recorder,
+            rowFinder,
+            ownership,
+            monitor,
+            new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
     ClaimResolver claims = createClaimResolver(sender, writer, directoryLimiter);
     var staging =
         new StagingCollector(

@@ -6,6 +6,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.marker.MarkerFinder;
@@ -27,9 +28,13 @@ import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The part of the reconciler that runs inside the requests of clients. */
 public final class ReconcilerListener implements NamespaceListener {
@@ -41,6 +46,9 @@ public final class ReconcilerListener implements NamespaceListener {
   final ReconcilerMonitor monitor;
   final RetainedTombstones retained;
   final StoreFilter filter;
+
+  /** Null until the reconciler has started. */
+  volatile @Nullable AdoptedObjectDeleter deleter;
 
   /** {@code store} should retry transient failures for a few seconds. */
   public ReconcilerListener(
@@ -104,5 +112,13 @@ public final class ReconcilerListener implements NamespaceListener {
                     markers.stream().anyMatch(marker -> MarkerFinder.isProtected(marker, kind))),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(StoreView.toRequestException(failure)));
+  }
+
+  @Override
+  public CompletableFuture<Void> finishDeletes(List<Delete> deletes, Duration timeout) {
+    AdoptedObjectDeleter started = deleter;
+    return started == null
+        ? CompletableFuture.completedFuture(null)
+        : started.deleteObjects(deletes, timeout);
   }
 }

@@ -218,7 +218,7 @@ class DirectWriterTest {
     while (bucket.getContents().containsKey("out/_SUCCESS")) {
       fixture.world.runFor(Duration.ofMillis(100));
     }
-    fixture.world.runFor(Duration.ofSeconds(1));
+    fixture.world.runFor(CONCURRENCY_WINDOW);
     bucket.putObject("out/_SUCCESS", "");
 
     fixture.assertConvergesTo(Map.of("out/_SUCCESS", "", "out/part", "out/part"));

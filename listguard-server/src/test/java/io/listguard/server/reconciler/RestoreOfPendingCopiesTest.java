@@ -70,7 +70,7 @@ class RestoreOfPendingCopiesTest {
         new ReconcilerFixture(
             1,
             100,
-            Map.of("reconciler.delete-grace-percent", "1000"),
+            Map.of("reconciler.delete-grace-percent", "1000", "reconciler.exclusive-paths", "/g"),
             bucket -> List.of("a/f", "g").forEach(key -> bucket.putObject(key, key)));
     fixture.world.runFor(LAG.multipliedBy(2));
     fixture.renamePath("/a", "/b");
@@ -80,6 +80,8 @@ class RestoreOfPendingCopiesTest {
     fixture.bucket.putObject("g", "rewritten");
     Path file = directory.resolve("backup");
     BackupWriter.writeBackup(connection, file);
+    fixture.world.runUntil(
+        () -> !fixture.bucket.getControl().listTruth("b/f").isEmpty(), LAG.multipliedBy(5));
     fixture.killCluster();
     fixture.startEmptyCluster(2);
 

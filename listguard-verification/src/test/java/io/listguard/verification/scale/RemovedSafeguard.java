@@ -1,5 +1,6 @@
 package io.listguard.verification.scale;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.lang.instrument.ClassDefinition;
 import java.lang.instrument.Instrumentation;
@@ -20,6 +21,10 @@ public enum RemovedSafeguard {
   /** A tombstone is pruned without checking the claims or the store. */
   PRUNE_VERIFICATION(
       new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
+      new Patch(
+          "reconciler.delete.AdoptedObjectDeleter",
+          "deleteObjects",
+          "return CompletableFuture.completedFuture(null);"),
       new Patch(
           "bucket.rows.RowFinder",
           "findUnreferenced",

@@ -69,8 +69,8 @@ record DirectWriterRaces(
   /** A key is written again after its delete, whose first request arrives late if it has a body. */
   private void delayDeleteBody() {
     writeSettledFile("f");
-    runCall(new Request(Kind.DELETE, false, "f", "", false, null));
     setSlowBodyRate("1");
+    runCall(new Request(Kind.DELETE, false, "f", "", false, null));
     getWorld().runFor(lag.multipliedBy(2).plus(PAST_WINDOW.multipliedBy(2)));
     setSlowBodyRate("0");
     waitUntil(() -> !history.getOccupants().containsKey("f"));

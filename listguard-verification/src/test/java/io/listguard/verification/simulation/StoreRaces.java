@@ -205,8 +205,8 @@ final class StoreRaces {
   /** The store applies a DELETE's failed attempts after it has acknowledged a later one. */
   void applyDeleteLate() {
     driver.addStoreFiles(path);
-    driver.runCalls(new Call.Delete(path, false));
     Gate delete = driver.gates.delayAll(message -> message.kind().startsWith("deleteObject"));
+    driver.startCalls(new Call.Delete(path, false));
     driver.awaitMessages(delete);
     SimulatorControl store = driver.deployment.bucket.getControl();
     store.configure(Map.of(SimulatorSettings.LATE_REQUEST_RATE.key(), "1"));

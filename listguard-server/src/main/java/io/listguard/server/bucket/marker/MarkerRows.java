@@ -8,6 +8,7 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,8 @@ public final class MarkerRows {
             ReleasedVersions.newBuilder()
                 .setEpochSecond(value.getEpochSecond())
                 .setAnyBeforeEpochSecond(anyBeforeSecond)
+                .setAdopted(value.getAdopted())
+                .setNeedsHeadCheck(DirectoryIds.isBacked(ReconcilerKeys.getId(marker)))
                 .build()));
   }
 

@@ -8,6 +8,7 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.ReleasedObject;
@@ -109,6 +110,10 @@ public record WorkRecorder(
           && !DirectoryIds.isBacked(slot.directoryId())) {
         versions.setTombstoneDirectoryId(slot.directoryId());
         needsTask = false;
+      }
+      if (position.hasKey(entry.getFile().getObjectKey())
+          && DirectoryIds.isBacked(slot.directoryId())) {
+        versions.setBackedDirectoryId(slot.directoryId());
       }
       releaseFiles(transaction, Map.of(slot, new ReleasedFile(entry.getFile(), versions.build())));
     } else {
@@ -345,7 +350,13 @@ public record WorkRecorder(
                     unused -> new LinkedHashMap<>())
                 .put(key, natural ? StoreView.getObjectEtag(released.file()) : "");
             if (natural) {
-              versions.put(key, released.versions());
+              boolean adopted = released.file().getCopyEpochSecond() == 0;
+              versions.put(
+                  key,
+                  released.versions().toBuilder()
+                      .setAdopted(adopted)
+                      .setNeedsHeadCheck(adopted || DirectoryIds.isBacked(slot.directoryId()))
+                      .build());
             }
           }
         });
@@ -391,6 +402,26 @@ public record WorkRecorder(
     etags.put(ReconcilerKeys.getObjectKey(row), released.getEtag());
     etags.putAll(released.getSiblingEtagsMap());
     return etags;
+  }
+
+  /** Returns a new claim for each key that {@link #releaseObjects} wrote in {@code row}. */
+  public Map<String, Claim> createDeleteClaims(StoredRow row) {
+    ReleasedObject released = row.parse(ReleasedObject.parser());
+    Map<String, Claim> claims = new LinkedHashMap<>();
+    parseReleasedEtags(row)
+        .forEach(
+            (key, etag) ->
+                claims.put(
+                    key,
+                    Claim.newBuilder()
+                        .setId(createToken())
+                        .setEtag(etag)
+                        .setVersions(
+                            released.getVersionsOrDefault(
+                                ReconcilerKeys.getLastName(key),
+                                ReleasedVersions.getDefaultInstance()))
+                        .build()));
+    return claims;
   }
 
   public long getDueTimestamp(Duration delay) {

@@ -3,6 +3,7 @@ package io.listguard.server.bucket.rows;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.index.format.Rows;
 import java.util.ArrayList;
@@ -11,8 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * The encoding of claims. Claims on sibling keys that are made together share one row and one
@@ -48,18 +49,23 @@ public final class ClaimRows {
 
   /** Scans the claims of the siblings of {@code key} for its own. */
   public static CompletableFuture<Optional<Claim>> findClaim(RowFinder rows, String key) {
-    RowAddress address = rows.rowKeys().locateClaim(key);
+    return findClaims(rows, Set.of(key)).thenApply(found -> found.stream().findFirst());
+  }
+
+  /** Returns the claims on {@code keys}, which have the same parent prefix. */
+  public static CompletableFuture<List<Claim>> findClaims(RowFinder rows, Set<String> keys) {
+    String lastKey = Collections.max(keys, Rows::compareText);
+    RowAddress address = rows.rowKeys().locateClaim(lastKey);
     List<Claim> found = new ArrayList<>();
     return rows.scanRows(
             List.of(address.partition()),
-            rows.rowKeys().locateClaim(ReconcilerKeys.getParentPrefix(key)).key(),
+            rows.rowKeys().locateClaim(ReconcilerKeys.getParentPrefix(lastKey)).key(),
             RowFinder.getSuccessor(address.key()),
             page -> {
-              page.stream()
-                  .flatMap(row -> Stream.ofNullable(parseClaims(row).get(key)))
-                  .forEach(found::add);
-              return completedFuture(found.isEmpty());
+              page.forEach(
+                  row -> found.addAll(Maps.filterKeys(parseClaims(row), keys::contains).values()));
+              return completedFuture(found.size() < keys.size());
             })
-        .thenApply(unused -> found.stream().findFirst());
+        .thenApply(unused -> found);
   }
 }

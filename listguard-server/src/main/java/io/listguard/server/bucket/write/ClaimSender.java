@@ -24,9 +24,9 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
-import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Slot;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -126,6 +126,19 @@ public final class ClaimSender {
    */
   public CompletableFuture<List<ClaimAttempt>> startAttempts(
       List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
+    return startBatches(groups, observedNanos, precondition, /* awaitsResults= */ false);
+  }
+
+  /** As {@link #startAttempts}, but completes only after the requests have ended. */
+  public CompletableFuture<List<ClaimAttempt>> runAttempts(List<List<ClaimAttempt>> groups) {
+    return startBatches(groups, scheduler.nanoTime(), transaction -> {}, /* awaitsResults= */ true);
+  }
+
+  private CompletableFuture<List<ClaimAttempt>> startBatches(
+      List<List<ClaimAttempt>> groups,
+      long observedNanos,
+      Consumer<Transaction> precondition,
+      boolean awaitsResults) {
     int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, config.maxStoreRequests());
     List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
     Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
@@ -136,7 +149,8 @@ public final class ClaimSender {
                         similar,
                         List::size,
                         key.writing() ? writeBatchSize : ObjectStore.MAX_KEYS_PER_REQUEST)));
-    return Futures.mapAll(batches, batch -> startBatch(batch, observedNanos, precondition))
+    return Futures.mapAll(
+            batches, batch -> startBatch(batch, observedNanos, precondition, awaitsResults))
         .thenApply(
             results ->
                 results.stream()
@@ -161,8 +175,10 @@ public final class ClaimSender {
 
   /** The deadline is chosen after the wait for permits, so that no request expires in a queue. */
   private CompletableFuture<List<ClaimedBatch>> startBatch(
-      List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
-
+      List<List<ClaimAttempt>> groups,
+      long observedNanos,
+      Consumer<Transaction> precondition,
+      boolean awaitsResults) {
     List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
     int permitCount = splitIntoSequences(attempts).size();
     var claims = new ChangeBatch(index, precondition);
@@ -172,7 +188,7 @@ public final class ClaimSender {
         batch ->
             sendAttempts(batch.attempts(), observedNanos)
                 .thenAccept(sent -> recordResults(batch.row(), sent, results));
-    Periodic.ignoreResult(
+    CompletableFuture<Void> finished =
         limiter
             .run(
                 permitCount,
@@ -189,8 +205,8 @@ public final class ClaimSender {
                       batches -> Futures.runAll(batches, sendRequests), scheduler);
                 })
             .thenCompose(unused -> results.commit())
-            .exceptionally(monitor::reportFailure));
-    return claimed;
+            .exceptionally(monitor::reportFailure);
+    return awaitsResults ? finished.thenCompose(unused -> claimed) : claimed;
   }
 
   private ClaimedBatch writeClaims(
@@ -278,15 +294,31 @@ public final class ClaimSender {
         .thenApply(unused -> sent);
   }
 
+  /** HEAD can show a direct write that LIST does not show yet. */
+  private CompletableFuture<Void> checkKey(ClaimAttempt attempt, long observedNanos) {
+    if (!StagingKeys.isNaturalKey(attempt.key())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (scheduler.nanoTime() - observedNanos > requestWindow.toNanos()) {
+      return writer.requireUnchangedKey(attempt);
+    }
+    Claim claim = attempt.claim();
+    if (DirectoryIds.isBacked(claim.getWrite().getDirectoryId())) {
+      return writer.requireUnchangedKey(attempt);
+    }
+    if (claim.getVersions().getNeedsHeadCheck()) {
+      // HEAD is rejected for an object with a customer's encryption key, which can still be
+      // deleted.
+      return ObjectStoreException.recover(
+          writer.requireUnchangedKey(attempt),
+          ObjectStoreException.Kind.REJECTED,
+          rejection -> CompletableFuture.completedFuture(null));
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
   private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt, long observedNanos) {
-    boolean outdated =
-        StagingKeys.isNaturalKey(attempt.key())
-            && scheduler.nanoTime() - observedNanos > requestWindow.toNanos();
-    return Futures.<Void>call(
-            () ->
-                outdated
-                    ? writer.requireUnchangedKey(attempt)
-                    : CompletableFuture.completedFuture(null))
+    return Futures.call(() -> checkKey(attempt, observedNanos))
         .thenCompose(
             unchanged ->
                 attempt.claim().hasWrite()

@@ -7,18 +7,18 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
-import io.listguard.server.bucket.proto.ReleasedObject;
-import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.coordinator.Index;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -72,22 +72,39 @@ public record ClaimResolver(
   public CompletableFuture<Void> claimReleased(List<StoredRow> rows) {
     List<SettledClaim> settled = new ArrayList<>();
     for (StoredRow row : rows) {
-      ReleasedObject released = row.parse(ReleasedObject.parser());
-      WorkRecorder.parseReleasedEtags(row)
-          .forEach(
-              (key, etag) -> {
-                var claim =
-                    Claim.newBuilder()
-                        .setId(recorder.createToken())
-                        .setEtag(etag)
-                        .setVersions(
-                            released.getVersionsOrDefault(
-                                ReconcilerKeys.getLastName(key),
-                                ReleasedVersions.getDefaultInstance()));
-                settled.add(new SettledClaim(key, claim.build(), row));
-              });
+      recorder
+          .createDeleteClaims(row)
+          .forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
     }
-    return resolveSettled(settled);
+    return findImportedDirectories(settled)
+        .thenCompose(
+            importedIds ->
+                resolveSettled(
+                    settled.stream().map(claim -> removeHeadCheck(claim, importedIds)).toList()));
+  }
+
+  private CompletableFuture<Set<Long>> findImportedDirectories(List<SettledClaim> claims) {
+    Index index = recorder.index();
+    return Futures.filterAll(
+            claims.stream()
+                .map(settled -> settled.claim().getVersions().getBackedDirectoryId())
+                .filter(id -> id != 0)
+                .distinct()
+                .toList(),
+            id ->
+                index
+                    .takeTimestamp()
+                    .thenCompose(timestamp -> index.getDirectories().isMerged(id, timestamp))
+                    .thenApply(merged -> !merged))
+        .thenApplyAsync(Set::copyOf, scheduler);
+  }
+
+  private static SettledClaim removeHeadCheck(SettledClaim settled, Set<Long> importedIds) {
+    Claim.Builder claim = settled.claim().toBuilder();
+    if (importedIds.contains(claim.getVersions().getBackedDirectoryId())) {
+      claim.getVersionsBuilder().clearNeedsHeadCheck();
+    }
+    return settled.withClaim(claim);
   }
 
   private CompletableFuture<Void> resolveSettled(List<SettledClaim> claims) {
