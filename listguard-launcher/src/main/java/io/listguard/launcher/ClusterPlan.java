@@ -11,6 +11,7 @@ import io.listguard.common.Units;
 import io.listguard.gateway.GatewaySettings;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.server.IndexNode;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.replication.ReplicationSettings;
 import io.listguard.server.rpc.TokenSigner;
@@ -106,6 +107,9 @@ final class ClusterPlan {
         peerAddress);
     peers.put(nodeId, peerAddress);
     return settings
+        .with(
+            NodeSettings.REPLICA_COUNT,
+            String.valueOf(IndexNode.createReplicationConfig(member).replicationFactor()))
         .with(NodeSettings.PEERS, Joiner.on(',').withKeyValueSeparator('=').join(peers))
         .with(ReplicationSettings.ADVERTISED_ADDRESS, "")
         .with(ReplicationSettings.ZONE, "")

@@ -176,6 +176,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   private void applyTopology() {
     Topology topology = context.topology().get();
     if (topology.getVersion() == appliedTopologyVersion) {
+      RestartRule.exemptUnassignedGroups(context, topology);
       return;
     }
     runInParallel(
@@ -192,14 +193,19 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     appliedTopologyVersion = topology.getVersion();
   }
 
-  /** Keeps the term and vote. If the replica returns, the restart rule treats it as a lost disk. */
+  /**
+   * Keeps the term and vote. If the replica returns at once, the restart rule treats it as a lost
+   * disk.
+   */
   private void deleteReplica(int groupId) {
     Replica replica = replicas.remove(groupId);
     if (replica != null) {
       replica.close();
     }
-    context.mark().clearCurrent(groupId);
     GroupState state = context.log().getState(groupId);
+    if (replica != null || state.lastIndex() > 0) {
+      context.mark().clearCurrent(groupId);
+    }
     if (state.lastIndex() > 0) {
       context.log().write(List.of(LogRecord.ofRange(groupId, GroupState.EMPTY)));
     }

@@ -2,6 +2,7 @@ package io.listguard.server.replication;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
@@ -12,6 +13,7 @@ import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,7 @@ final class RestartRule {
     // An old disk also has an old topology, so the members must agree on who the members are.
     if (isFounded
         && states.size() == requiredIds.size()
+        && (requiredIds.size() == members.listOthers(nodeId).size() || hasLatestLeader(states))
         && states.stream().allMatch(state -> state.getEpoch() == members.epoch())
         && members.allIds().contains(nodeId)
         && members.equals(host.topology().getMembers(groupId))) {
@@ -77,17 +80,45 @@ final class RestartRule {
     return members.listOthers(nodeId).stream().filter(id -> !maySkipNode(members, id)).toList();
   }
 
+  /** Otherwise a skipped node may still lead, and count an acknowledgement that was forgotten. */
+  private static boolean hasLatestLeader(Collection<ReplicaState> states) {
+    long highestTerm = states.stream().mapToLong(ReplicaState::getTerm).max().orElse(0);
+    return states.stream().anyMatch(state -> state.getIsLeader() && state.getTerm() == highestTerm);
+  }
+
   /**
-   * Only an unreachable node that is being replaced can be skipped. If an operator removed it, its
-   * log is given up. If it merely failed, it may hold the only copy of a write, so it is skipped
-   * only by a replica that shares no configuration, and therefore no quorum, with it.
+   * Only an unreachable node that is being replaced can be skipped. It may hold the only copy of a
+   * write, so it is skipped only by a replica that shares no configuration, and therefore no
+   * quorum, with it.
    */
   private boolean maySkipNode(Members members, int otherId) {
     Topology topology = host.topology().get();
     return !members.targetIds().contains(otherId)
+        && !members.previousIds().contains(nodeId)
         && !host.peers().isReachable(otherId)
-        && (Topologies.isLeaving(topology, otherId)
-            || (Topologies.isFailed(topology, otherId) && !members.previousIds().contains(nodeId)));
+        && (Topologies.isLeaving(topology, otherId) || Topologies.isFailed(topology, otherId));
+  }
+
+  /**
+   * Exempts a future replica of each group that {@code topology} does not assign to this node. If
+   * every member has reported that version to this process, no later move has begun, so the node
+   * has no vote or acknowledgement to forget. The node must have deleted those replicas.
+   */
+  static void exemptUnassignedGroups(HostContext host, Topology topology) {
+    Set<Integer> agreeingIds =
+        Maps.filterValues(
+                host.peers().getReachableNodes(),
+                state -> state.getTopologyVersion() == topology.getVersion())
+            .keySet();
+    // A node that waits to be added has a version 0 of its own.
+    for (int groupId = 0;
+        topology.getVersion() > 0 && groupId < topology.getGroupsCount();
+        groupId++) {
+      List<Integer> memberIds = Members.of(topology.getGroups(groupId)).allIds();
+      if (!memberIds.contains(host.config().nodeId()) && agreeingIds.containsAll(memberIds)) {
+        host.mark().setCurrent(groupId);
+      }
+    }
   }
 
   String getWaitReason() {

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Settings;
+import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -84,7 +85,7 @@ final class ReplicaCluster implements AutoCloseable {
   }
 
   /** Starts a process whose host waits for the request "start". */
-  void launchNode(int nodeId) throws IOException {
+  void launchNode(int nodeId, String... commandPrefix) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -98,6 +99,7 @@ final class ReplicaCluster implements AutoCloseable {
                 directory.toString(),
                 String.valueOf(nodeId),
                 String.valueOf(groupCount)));
+    command.addAll(0, List.of(commandPrefix));
     command.addAll(ports);
     processes.put(
         nodeId,
@@ -217,8 +219,16 @@ final class ReplicaCluster implements AutoCloseable {
 
   /** Has the effect of a reboot on a killed node. */
   void deleteMark(int nodeId) throws IOException {
+    Files.delete(findMarkFile(nodeId));
+  }
+
+  boolean isMarkedCurrent(int nodeId, int groupId) throws IOException {
+    return new HighWaterMark(findMarkFile(nodeId), groupCount).isCurrent(groupId);
+  }
+
+  private Path findMarkFile(int nodeId) throws IOException {
     try (var marks = Files.newDirectoryStream(directory, "listguard-*-" + nodeId + ".mark")) {
-      Files.delete(marks.iterator().next());
+      return marks.iterator().next();
     }
   }
 

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract of {@link Leadership}, on real processes. */
 final class ReplicationIT {
@@ -188,8 +190,9 @@ final class ReplicationIT {
     }
   }
 
-  @Test
-  void rebuildWaitsForTheFailedNodeThatAloneHasAWrite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildWaitsForTheFailedNodeThatAloneHasAWrite(boolean removed) throws IOException {
     try (var cluster = new ReplicaCluster(directory, 5, 2, SHORT_REBUILD_DELAY)) {
       // Group 0 is on nodes 0, 1 and 2, and group 1 on nodes 3, 4 and 0.
       cluster.awaitReply("put 1 key old");
@@ -201,6 +204,9 @@ final class ReplicationIT {
       cluster.killNodes(3, 4);
       cluster.eraseDisk(4);
       cluster.startNodes(0, 1, 4);
+      if (removed) {
+        AWAIT.until(() -> cluster.sendRequest(2, "remove 3").contains("incomplete"));
+      }
       AWAIT.until(
           () ->
               Stream.of(1, 2)
@@ -211,6 +217,25 @@ final class ReplicationIT {
 
       cluster.startNodes(3);
       assertThat(cluster.awaitReply("get 1 key").text()).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void groupServesIfAMemberFailsAsAMoveStarts() throws IOException {
+    try (var cluster =
+        new ReplicaCluster(
+            directory, 5, 2, Settings.DEFAULTS.with(ReplicationSettings.ZONE, "a"))) {
+      // Group 1 is on nodes 3, 4 and 0. The zone makes the planner commit a first topology.
+      cluster.assertReplicasEqual(0);
+      cluster.assertReplicasEqual(1);
+      AWAIT.until(() -> cluster.isMarkedCurrent(1, 1) && cluster.isMarkedCurrent(2, 1));
+
+      // The planner counts node 4 as reachable until its ping times out.
+      cluster.pauseNode(4);
+      AWAIT.until(() -> cluster.sendRequest(2, "remove 3").contains("incomplete"));
+      cluster.broadcastRequest("step-down 1");
+      cluster.awaitReply("put 1 key value");
+      assertThat(cluster.awaitReply("get 1 key").text()).isEqualTo("value");
     }
   }
 

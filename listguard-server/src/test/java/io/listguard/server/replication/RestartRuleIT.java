@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,12 +173,26 @@ final class RestartRuleIT {
     assertThat(cluster.sendRequest(B, "wait-reason 0")).contains("Cannot write the log");
 
     cluster.killNodes(A, B);
+    cluster.launchNode(B, "prlimit", "--fsize=100000");
+    assertThatThrownBy(() -> cluster.readReply(B)).hasMessageContaining("exited");
+    cluster.killNodes(B);
     cluster.startNodes(B, C);
     assertValue(NEW_VALUE);
 
     corruptLogEntry(A, OLD_VALUE);
     assertThatThrownBy(() -> cluster.startNodes(A))
         .hasMessageContainingAll("is corrupt at offset", "empty this node's data directory");
+  }
+
+  @Test
+  @KnownIssue(id = "K21", failure = "replies after a reboot")
+  void rebootServesWithoutTheNodeThatIsDown() throws IOException {
+    cluster.killNodes(A, B);
+    cluster.deleteMark(B);
+    cluster.startNodes(B, C);
+    Uninterruptibles.sleepUninterruptibly(ELECTION_TIME);
+
+    assertThat(cluster.broadcastRequest("get 0 key")).as("replies after a reboot").isNotEmpty();
   }
 
   private void corruptLogEntry(int nodeId, String value) throws IOException {

@@ -31,10 +31,12 @@ public final class HighWaterMark {
   private static final int FLAGS_OFFSET = 16;
 
   private final ByteBuffer memory;
+  private final int nextRunIdOffset;
 
   public HighWaterMark(Path file, int groupCount) throws IOException {
 
-    this.memory = mapFile(file, FLAGS_OFFSET + groupCount);
+    this.nextRunIdOffset = FLAGS_OFFSET + groupCount;
+    this.memory = mapFile(file, nextRunIdOffset + Long.BYTES);
   }
 
   private static ByteBuffer mapFile(Path file, int size) throws IOException {
@@ -66,11 +68,17 @@ public final class HighWaterMark {
     if (lostBytes > 0) {
       LOG.warn("The log has lost {} synced bytes, so each replica catches up first", lostBytes);
     }
-    if (memory.getLong(RUN_ID_OFFSET) != diskRunId
+    if ((memory.getLong(RUN_ID_OFFSET) != diskRunId && memory.getLong(nextRunIdOffset) != diskRunId)
         || memory.getLong(POSITION_OFFSET) > diskPosition) {
       memory.put(FLAGS_OFFSET, new byte[memory.capacity() - FLAGS_OFFSET]);
       VarHandle.fullFence();
     }
+  }
+
+  /** Must precede the first write of a run, which can reach the disk and still fail. */
+  void recordNextRun(long runId) {
+    VarHandle.fullFence();
+    memory.putLong(nextRunIdOffset, runId);
   }
 
   /** Must be called after a sync and before anything that it covers is acknowledged. */

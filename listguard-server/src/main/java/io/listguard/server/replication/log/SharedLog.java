@@ -60,7 +60,9 @@ public final class SharedLog implements Closeable {
     try {
       replaySegments();
       mark.validate(runId, endPosition);
+      mark.advance(runId, endPosition);
       runId = new SecureRandom().nextLong();
+      mark.recordNextRun(runId);
       startSegment();
     } catch (IOException e) {
       close();

@@ -112,7 +112,9 @@ public final class Topologies {
         .setComplete(
             progress.getMovingGroupIdsCount() == 0
                 && nodeIds.stream().noneMatch(id -> isLeaving(topology, id))
-                && (!change.hasAddedNodeId() || reachableIds.contains(change.getAddedNodeId())))
+                && (!change.hasAddedNodeId()
+                    || (reachableIds.contains(change.getAddedNodeId())
+                        && !TopologyPlanner.lacksReplicas(topology, change.getAddedNodeId()))))
         .build();
   }
 

@@ -74,6 +74,23 @@ public final class TopologyPlanner {
     return planner.topology.build();
   }
 
+  /**
+   * Returns whether {@code nodeId} would get a replica if every member that has not failed were up.
+   */
+  static boolean lacksReplicas(Topology current, int nodeId) {
+    Map<Integer, NodeState> states = new TreeMap<>();
+    Topologies.listNodes(current).stream()
+        .filter(node -> !node.getFailed())
+        .forEach(node -> states.put(node.getId(), NodeState.getDefaultInstance()));
+    return new TopologyPlanner(current, states)
+        .listMoves().stream()
+            .anyMatch(
+                move ->
+                    move.isUseful()
+                        && move.targetIds.contains(nodeId)
+                        && !move.group.getTargetIdsList().contains(nodeId));
+  }
+
   /** The mark outlasts a change of the coordinator, whose successor may have just started. */
   private void markFailedNodes(Set<Integer> failedIds) {
     nodesById.forEach(

@@ -90,6 +90,18 @@ final class TopologyPlannerTest {
   }
 
   @Example
+  void additionIsIncompleteWhileADownMemberBlocksItsMoves() {
+    MembershipChange change = createAddition(3).build();
+    Topology blocked = Topologies.changeMembers(createTopology(3), change);
+    Set<Integer> reachableIds = Set.of(0, 1, 3);
+
+    assertThat(Topologies.describeProgress(blocked, change, reachableIds).getComplete()).isFalse();
+    assertThat(
+            Topologies.describeProgress(runPlanner(blocked, 0), change, reachableIds).getComplete())
+        .isTrue();
+  }
+
+  @Example
   void invalidChangesAreRefused() {
     assertRefused(createAddition(1), "cannot be used again");
     assertRefused(createAddition(-1), "negative");
