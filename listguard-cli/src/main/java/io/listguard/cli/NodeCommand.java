@@ -5,7 +5,6 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
-import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,10 +121,7 @@ final class NodeCommand {
     ListGuardClient createClient() throws IOException {
       return settingsFile == null
           ? super.createClient()
-          : ListGuardClient.builder()
-              .environment(System.getenv())
-              .token(TokenCommand.deriveToken(settingsFile, TokenSigner.INDEX_NODE))
-              .build();
+          : TokenCommand.createNodeClient(settingsFile);
     }
 
     @Override

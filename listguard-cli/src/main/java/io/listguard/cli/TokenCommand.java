@@ -40,7 +40,14 @@ import picocli.CommandLine.Parameters;
 final class TokenCommand {
   private TokenCommand() {}
 
-  static String deriveToken(Path settingsFile, Principal principal) throws IOException {
+  static ListGuardClient createNodeClient(Path settingsFile) throws IOException {
+    return ListGuardClient.builder()
+        .environment(System.getenv())
+        .token(deriveToken(settingsFile, TokenSigner.INDEX_NODE))
+        .build();
+  }
+
+  private static String deriveToken(Path settingsFile, Principal principal) throws IOException {
     return new TokenSigner(Settings.load(settingsFile, NodeSettings.ALL).get(NodeSettings.SECRET))
         .createToken(principal);
   }
@@ -119,6 +126,18 @@ final class TokenCommand {
         names = "--gateway",
         description = "For gateway.token: allow reading all key pairs and acting for their users.")
     boolean gateway;
+
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description =
+            "Authenticate with a node's settings file. Needed if no admin token is valid.")
+    @Nullable Path settingsFile;
+
+    @Override
+    ListGuardClient createClient() throws IOException {
+      return settingsFile == null ? super.createClient() : createNodeClient(settingsFile);
+    }
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {

@@ -14,19 +14,26 @@ import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.rpc.Rights;
+import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends one JSON line for each rename, delete, overwrite, and change of a token or protection
@@ -37,7 +44,11 @@ public final class AuditLog implements AutoCloseable {
   private static final int FILE_COUNT = 10;
   private static final int QUEUE_CAPACITY = 16_384;
 
+  private final Path directory;
   private final FileHandler files;
+  private final ExecutorService syncer =
+      Executors.newSingleThreadExecutor(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-sync").build());
   private final ExecutorService writer =
       new ThreadPoolExecutor(
           1,
@@ -48,8 +59,12 @@ public final class AuditLog implements AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-log").build(),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
+  // Guarded by this.
+  private @Nullable CompletableFuture<Void> nextSync;
+
   /** Writes {@code audit-0.jsonl} in {@code directory}. Older lines move to higher numbers. */
   public AuditLog(Path directory, long maxTotalBytes) throws IOException {
+    this.directory = directory;
     String pattern =
         Files.createDirectories(directory).toString().replace("%", "%%") + "/audit-%g.jsonl";
     files = new FileHandler(pattern, Math.max(1, maxTotalBytes / FILE_COUNT), FILE_COUNT, true);
@@ -63,7 +78,8 @@ public final class AuditLog implements AutoCloseable {
         });
   }
 
-  void recordRequest(Principal principal, Request request, Response response) {
+  /** Completes when the lines of {@code request}, if it has any, are synced. */
+  CompletableFuture<Void> recordRequest(Principal principal, Request request, Response response) {
     MutationRequest mutation = request.getMutation();
     AdminRequest admin = request.getAdmin();
     if (mutation.hasRename()
@@ -76,7 +92,33 @@ public final class AuditLog implements AutoCloseable {
         || admin.hasUnprotectPath()) {
       Instant time = Instant.now();
       String result = response.hasFailure() ? response.getFailure().getCode().name() : "OK";
-      writer.execute(() -> writeEvents(time, principal, request, result));
+      return CompletableFuture.runAsync(() -> writeEvents(time, principal, request, result), writer)
+          .thenCompose(unused -> joinNextSync());
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private synchronized CompletableFuture<Void> joinNextSync() {
+    if (nextSync == null) {
+      nextSync = CompletableFuture.runAsync(this::syncFiles, syncer);
+    }
+    return nextSync;
+  }
+
+  /** A rotation moves lines from file 0 to file 1, also during this call. */
+  private void syncFiles() {
+    synchronized (this) {
+      nextSync = null;
+    }
+
+    for (String name : List.of("audit-0.jsonl", "audit-1.jsonl")) {
+      try {
+        DurableFiles.sync(directory.resolve(name));
+      } catch (NoSuchFileException e) {
+        // The file is being rotated, or there has been no rotation yet.
+      } catch (IOException e) {
+        files.getErrorManager().error("Cannot sync " + name, e, ErrorManager.FLUSH_FAILURE);
+      }
     }
   }
 
@@ -177,6 +219,7 @@ public final class AuditLog implements AutoCloseable {
   @Override
   public void close() {
     MoreExecutors.shutdownAndAwaitTermination(writer, Duration.ofSeconds(20));
+    MoreExecutors.shutdownAndAwaitTermination(syncer, Duration.ofSeconds(20));
     files.close();
   }
 }

@@ -56,15 +56,16 @@ public final class RequestRecorder implements RequestHandler {
       Principal principal, RpcMessage<Request> request) {
     long startNanos = System.nanoTime();
     return next.handle(principal, request)
-        .thenApply(
+        .thenCompose(
             reply -> {
-              recordExchange(principal, request.message(), reply.message(), startNanos);
-              return reply;
+              recordExchange(request.message(), reply.message(), startNanos);
+              return auditLog
+                  .recordRequest(principal, request.message(), reply.message())
+                  .thenApply(unused -> reply);
             });
   }
 
-  private void recordExchange(
-      Principal principal, Request request, Response response, long startNanos) {
+  private void recordExchange(Request request, Response response, long startNanos) {
     Objects.requireNonNull(timers.get(request.getBodyCase()))
         .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
     if (response.hasFailure()) {
@@ -74,6 +75,5 @@ public final class RequestRecorder implements RequestHandler {
     } else {
       hotDirectories.recordRequest(request);
     }
-    auditLog.recordRequest(principal, request, response);
   }
 }
