@@ -39,6 +39,7 @@ public final class ClientBuilder {
 
   private static final String ENDPOINTS = "LISTGUARD_ENDPOINTS";
   private static final String DISCOVERY = "LISTGUARD_DISCOVERY";
+  private static final String BUCKET = "LISTGUARD_BUCKET";
   private static final String TOKEN = "LISTGUARD_TOKEN";
   private static final String CA_CERTIFICATE = "LISTGUARD_CA_CERTIFICATE";
 
@@ -80,6 +81,11 @@ public final class ClientBuilder {
 
   public ClientBuilder token(String token) {
     return environment(Map.of(TOKEN, token));
+  }
+
+  /** Sets the store's bucket. A cluster that guards another one refuses every call. */
+  public ClientBuilder bucket(String bucket) {
+    return environment(Map.of(BUCKET, bucket));
   }
 
   /** Enables TLS, and trusts the certificate authority in this PEM file. */
@@ -157,9 +163,12 @@ public final class ClientBuilder {
     Scheduler clientScheduler = scheduler == null ? SharedScheduler.INSTANCE : scheduler;
     RpcTransport clientTransport = transport == null ? createTransport() : transport;
     StoreConnection storeConnection = createStoreConnection(clientScheduler);
-    return new ListGuardClient(
+    var sender =
         new RequestSender(
-            clientScheduler, clientTransport, endpoints, discovery.equals("true"), timeout),
+            clientScheduler, clientTransport, endpoints, discovery.equals("true"), timeout);
+    String bucket = variables.getOrDefault(BUCKET, "");
+    return new ListGuardClient(
+        new RequestSender(sender, request -> request.setBucket(bucket)),
         storeConnection,
         partSize,
         listingCacheBytes);

@@ -11,7 +11,9 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Response;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,34 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
   private static final StagedObject EMPTY =
       new StagedObject("", 0, "d41d8cd98f00b204e9800998ecf8427e");
 
+  /**
+   * Stages and commits {@code content}, whose owner may change it once {@code isCancelled} is true.
+   * After a stall longer than the upload lease, it is uploaded again under a new lease.
+   */
+  CompletableFuture<FileInfo> createFile(
+      NamespacePath path,
+      @Nullable ResolvedDirectory parent,
+      ByteBuffer content,
+      CreateOptions options,
+      BooleanSupplier isCancelled) {
+    options.checkMetadata();
+    Supplier<CompletableFuture<FileInfo>> attempt =
+        () ->
+            stage(path, content, options.metadata())
+                .thenCompose(
+                    object ->
+                        isCancelled.getAsBoolean()
+                            ? CompletableFuture.failedFuture(new CancellationException())
+                            : commit(path, parent, object, options));
+    return Calls.recover(attempt.get(), ErrorCode.LEASE_EXPIRED, attempt);
+  }
+
   CompletableFuture<StagedObject> stage(
       NamespacePath path, ByteBuffer content, ObjectMetadata metadata) {
     // The store must accept the headers, such as a KMS key, before the file is acknowledged.
-    if (!content.hasRemaining() && metadata.headers().isEmpty()) {
+    if (!content.hasRemaining()
+        && metadata.headers().isEmpty()
+        && metadata.userMetadata().isEmpty()) {
       return completedFuture(EMPTY);
     }
     var staged = new CompletableFuture<StagedObject>();

@@ -211,29 +211,23 @@ public final class ListGuardClient implements AutoCloseable {
                 .thenRun(() -> {}));
   }
 
-  /** Writes a whole file. {@code content} must not change until the call has ended. */
+  /** Writes a whole file from a copy of {@code content}, because it may outlast an interrupt. */
   public FileInfo put(String path, byte[] content, CreateOptions options)
       throws ListGuardException {
-    return Calls.awaitMutation(putAsync(path, content, options));
+    return Calls.awaitMutation(putAsync(path, content.clone(), options));
   }
 
+  /** {@code content} must not change until the future is done or cancelled. */
   public CompletableFuture<FileInfo> putAsync(String path, byte[] content, CreateOptions options) {
-    return callWithNewPath(
-        path,
-        parsed ->
-            // After a stall longer than the upload lease, content is uploaded under a new lease.
-            Calls.recover(
-                stageAndCommit(parsed, content, options),
-                ErrorCode.LEASE_EXPIRED,
-                () -> stageAndCommit(parsed, content, options)));
-  }
-
-  private CompletableFuture<FileInfo> stageAndCommit(
-      NamespacePath path, byte[] content, CreateOptions options) {
-    options.checkMetadata();
-    return creator
-        .stage(path, ByteBuffer.wrap(content), options.metadata())
-        .thenCompose(object -> creator.commit(path, null, object, options));
+    var result = new CompletableFuture<FileInfo>();
+    Futures.forward(
+        callWithNewPath(
+            path,
+            parsed ->
+                creator.createFile(
+                    parsed, null, ByteBuffer.wrap(content), options, result::isDone)),
+        result);
+    return result;
   }
 
   /** Starts a file, which stays invisible until the stream is closed. */

@@ -1,10 +1,14 @@
 package io.listguard.client;
 
+import com.google.common.io.Closeables;
+import com.google.common.primitives.Longs;
+import io.listguard.common.Futures;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +97,10 @@ public final class ListGuardInputStream extends InputStream {
         if (attempt == MAX_TRANSFER_ATTEMPTS || Thread.currentThread().isInterrupted()) {
           throw e;
         }
+      } catch (RuntimeException | Error e) {
+        // The transfer may no longer be at rangePosition.
+        releaseConnection();
+        throw e;
       }
     }
   }
@@ -100,7 +108,13 @@ public final class ListGuardInputStream extends InputStream {
   /** Reads as {@link OpenFile#read} does, and leaves the stream's position unchanged. */
   public int read(long offset, ByteBuffer destination) throws IOException {
     checkOpen();
-    return Calls.awaitRead(file.read(offset, destination));
+    // After an interrupt the transfer continues, and must not write to the caller's buffer.
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            (int) Longs.constrainToRange(fileLength - offset, 0, destination.remaining()));
+    int count = Calls.awaitRead(file.read(offset, buffer));
+    destination.put(buffer.flip());
+    return count;
   }
 
   private InputStream getRange(int requestedLength) throws IOException {
@@ -113,8 +127,14 @@ public final class ListGuardInputStream extends InputStream {
     rangeLength = Math.max(Math.max(MIN_RANGE_LENGTH, predictedLength), requestedLength);
     rangePosition = position;
     rangeEnd = position + rangeLength;
-    range = Calls.awaitRead(file.openRange(position, rangeLength));
-    return range;
+    CompletableFuture<InputStream> transfer = file.openRange(position, rangeLength);
+    try {
+      range = Calls.awaitRead(transfer);
+      return range;
+    } catch (Throwable e) {
+      Futures.addCallback(transfer, Closeables::closeQuietly, unused -> {});
+      throw e;
+    }
   }
 
   /** Ends the current transfer. The next read starts another. */

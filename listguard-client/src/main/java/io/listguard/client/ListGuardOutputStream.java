@@ -24,14 +24,14 @@ public final class ListGuardOutputStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws ListGuardException {
-    if (!upload.tryWrite(bytes, offset, length)) {
-      try {
+    try {
+      if (!upload.tryWrite(bytes, offset, length)) {
         Calls.awaitRead(upload.write(ByteBuffer.wrap(bytes, offset, length)));
-      } catch (ListGuardException e) {
-        // After an interrupt the write is still running, and close() must not commit a part of it.
-        var unused = upload.abort();
-        throw e;
       }
+    } catch (Throwable e) {
+      // After an interrupt the write is still running, and close() must not commit a part of it.
+      var unused = upload.abort();
+      throw e;
     }
   }
 

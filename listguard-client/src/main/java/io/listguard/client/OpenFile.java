@@ -104,7 +104,7 @@ public final class OpenFile {
         () ->
             getRangeLength(offset, destination.remaining()) == 0
                 ? completedFuture(0)
-                : accessObject(
+                : accessBytes(
                     (key, etag) ->
                         context.store().get().readObject(key, etag, offset, destination)));
   }
@@ -116,7 +116,7 @@ public final class OpenFile {
           long count = getRangeLength(offset, length);
           return count == 0
               ? completedFuture(InputStream.nullInputStream())
-              : accessObject(
+              : accessBytes(
                   (key, etag) -> context.store().get().openObject(key, etag, offset, count));
         });
   }
@@ -130,6 +130,26 @@ public final class OpenFile {
     return Math.max(0, Math.min(length, info.length() - offset));
   }
 
+  /** A released file may have been copied to its path's key since its location was last read. */
+  private <T> CompletableFuture<T> accessBytes(
+      BiFunction<String, String, CompletableFuture<T>> request) {
+    CompletableFuture<T> result = accessObject(request);
+    return Futures.recover(
+        result,
+        RequestException.class,
+        failure ->
+            failure.getCode() == ErrorCode.NOT_FOUND
+                    || failure.getCode() == ErrorCode.PRECONDITION_FAILED
+                ? request
+                    .apply(path.toKey(), getObjectEtag(location))
+                    .exceptionallyCompose(unused -> result)
+                : result);
+  }
+
+  private static String getObjectEtag(FileEntry file) {
+    return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
+  }
+
   private <T> CompletableFuture<T> accessObject(
       BiFunction<String, String, CompletableFuture<T>> request) {
     return accessObject(
@@ -139,9 +159,8 @@ public final class OpenFile {
   private <T> CompletableFuture<T> accessObject(
       BiFunction<String, String, CompletableFuture<T>> request, int attempt, long deadline) {
     FileEntry tried = location;
-    String etag = tried.getObjectEtag().isEmpty() ? tried.getEtag() : tried.getObjectEtag();
     return Futures.recover(
-        request.apply(tried.getObjectKey(), etag),
+        request.apply(tried.getObjectKey(), getObjectEtag(tried)),
         ObjectStoreException.class,
         failure -> {
           if (!isMovedOrLagging(failure) || context.scheduler().nanoTime() - deadline >= 0) {

@@ -16,7 +16,7 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
   private final Consumer<ObjectStore> releaser;
   private final Scheduler scheduler;
   private final Duration timeout;
-  private @Nullable ObjectStore store;
+  private @Nullable RetryingObjectStore store;
   private @Nullable ObjectStore acquired;
   private boolean closed;
 
@@ -52,6 +52,9 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
     ObjectStore opened;
     synchronized (this) {
       closed = true;
+      if (store != null) {
+        store.stopRetries();
+      }
       opened = acquired;
       acquired = null;
     }

@@ -46,8 +46,10 @@ public final class Upload {
 
   /** Appends the remaining bytes of {@code source}, which is reusable once the future completes. */
   public CompletableFuture<Void> write(ByteBuffer source) {
-    return Calls.start(
-        () -> abortOnFailure(Futures.repeatWhile(() -> writeSome(source)), this::abort));
+    // thenCompose also turns an Error, such as a failed allocation, into a failed future.
+    Supplier<CompletableFuture<Boolean>> step =
+        () -> completedFuture(source).thenCompose(this::writeSome);
+    return Calls.start(() -> abortOnFailure(Futures.repeatWhile(step), this::abort));
   }
 
   /**
@@ -73,8 +75,18 @@ public final class Upload {
   }
 
   private CompletableFuture<FileInfo> commitIn(@Nullable ResolvedDirectory directory) {
-    return Calls.start(
-        () -> stage().thenCompose(object -> creator.commit(path, directory, object, options)));
+    return Calls.start(() -> stageAndCommit(directory));
+  }
+
+  private synchronized CompletableFuture<FileInfo> stageAndCommit(
+      @Nullable ResolvedDirectory directory) {
+    checkOpen();
+    if (parts != null) {
+      return stage().thenCompose(object -> creator.commit(path, directory, object, options));
+    }
+    ByteBuffer content = buffer.flip();
+    markEnded();
+    return creator.createFile(path, directory, content, options, /* isCancelled= */ () -> false);
   }
 
   /** Discards the file. Has no effect after {@link #commit} was called. */

@@ -50,6 +50,16 @@ class OpenFileTest {
   }
 
   @Test
+  void readsTheCopyOfAReplacedFileWhoseStagingObjectIsDeleted() {
+    index.file = index.file.toBuilder().setEtag("b").setObjectKey("other").build();
+    etagsByKey.put("file", "a");
+    assertThat(readByteOrErrorCode()).isEqualTo("a");
+
+    etagsByKey.put("file", "b");
+    assertThat(readByteOrErrorCode()).isEqualTo("PRECONDITION_FAILED");
+  }
+
+  @Test
   void failsIfTheObjectNeverAppears() {
     assertThat(readByteOrErrorCode()).isEqualTo("STORE_UNAVAILABLE");
   }

@@ -33,7 +33,8 @@ public final class HadoopErrors {
   }
 
   /** Returns an empty result if the read of {@code path} fails with {@code NOT_FOUND}. */
-  static <T> Optional<T> awaitIfFound(CompletableFuture<T> read, String path) throws IOException {
+  public static <T> Optional<T> awaitIfFound(CompletableFuture<T> read, String path)
+      throws IOException {
     try {
       return Optional.of(awaitResult(read));
     } catch (ListGuardException e) {
@@ -54,6 +55,7 @@ public final class HadoopErrors {
       case DIRECTORY_NOT_EMPTY -> new PathIsNotEmptyDirectoryException(path);
       case UNAUTHENTICATED, PERMISSION_DENIED ->
           addCause(new AccessControlException(message), failure);
+      case OUTCOME_UNKNOWN -> failure;
       default ->
           failure.getCause() instanceof InterruptedException
               ? addCause(new InterruptedIOException(message), failure)

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Reports a refused commit with Hadoop's exception types. */
 final class HadoopOutputStream extends FSDataOutputStream {
   private final String path;
-  private @Nullable ListGuardException commitFailure;
+  private @Nullable Throwable commitFailure;
 
   HadoopOutputStream(ListGuardOutputStream output, String path, FileSystem.Statistics statistics) {
     super(output, statistics);
@@ -28,6 +28,9 @@ final class HadoopOutputStream extends FSDataOutputStream {
     } catch (ListGuardException e) {
       commitFailure = e;
       throw HadoopErrors.translateFailure(e, path);
+    } catch (RuntimeException | Error e) {
+      commitFailure = e;
+      throw e;
     }
   }
 }

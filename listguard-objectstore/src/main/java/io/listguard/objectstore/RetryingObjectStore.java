@@ -25,6 +25,7 @@ public final class RetryingObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Duration retryTimeout;
+  private volatile boolean retriesStopped;
 
   public RetryingObjectStore(ObjectStore store, Scheduler scheduler, Duration retryTimeout) {
     this.store = store;
@@ -144,8 +145,14 @@ public final class RetryingObjectStore implements ObjectStore {
     return retryRequest(store::readClock);
   }
 
+  /** Makes the next failure of each request final, and leaves the underlying store open. */
+  public void stopRetries() {
+    retriesStopped = true;
+  }
+
   @Override
   public void close() {
+    stopRetries();
     store.close();
   }
 
@@ -162,7 +169,9 @@ public final class RetryingObjectStore implements ObjectStore {
         request.get(),
         ObjectStoreException.class,
         failure -> {
-          if (failure.isTransient() && scheduler.nanoTime() - startNanos < retryTimeout.toNanos()) {
+          if (failure.isTransient()
+              && !retriesStopped
+              && scheduler.nanoTime() - startNanos < retryTimeout.toNanos()) {
             boolean unknown = outcomeUnknown || failure.getKind() == Kind.OUTCOME_UNKNOWN;
             return Futures.backOff(scheduler, attempt, INITIAL_DELAY, MAX_DELAY)
                 .thenCompose(unused -> sendAttempt(request, startNanos, attempt + 1, unknown));

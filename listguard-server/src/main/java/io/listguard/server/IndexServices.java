@@ -4,6 +4,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
@@ -24,6 +25,7 @@ import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.AdmissionControl;
+import io.listguard.server.rpc.BucketValidator;
 import io.listguard.server.rpc.EnvelopeHandler;
 import io.listguard.server.rpc.GatewayService;
 import io.listguard.server.rpc.RequestHandler;
@@ -45,6 +47,7 @@ public final class IndexServices implements AutoCloseable {
   private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
   private final long incarnation;
+  private final String bucket;
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
@@ -65,6 +68,7 @@ public final class IndexServices implements AutoCloseable {
       ObjectStore store,
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
+    bucket = settings.getTexts(List.of(S3Config.BUCKET)).getOrDefault(S3Config.BUCKET.key(), "");
     TransactionConfig transactionConfig = createTransactionConfig(settings, nodeIds);
     transactions = new TransactionService(scheduler, transactionConfig, peers);
     for (int partition = 0; partition < transactions.getIndex().getPartitionCount(); partition++) {
@@ -147,7 +151,7 @@ public final class IndexServices implements AutoCloseable {
     return new EnvelopeHandler(
         incarnation,
         transactions.getIndex()::getLatestTimestamp,
-        filters.apply(this::dispatchRequest));
+        new BucketValidator(bucket, filters.apply(this::dispatchRequest)));
   }
 
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(

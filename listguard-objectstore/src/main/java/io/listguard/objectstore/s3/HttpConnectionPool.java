@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
 final class HttpConnectionPool implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 2048;
-  private static final int QUEUE_TIMEOUT_SECONDS = 15;
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(15);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -82,11 +82,20 @@ final class HttpConnectionPool implements AutoCloseable {
   private final @Nullable SslContext tls;
   private final @Nullable URI proxy;
   private final Duration idleTimeout;
+  private final int maxConnections;
+  private final Duration queueTimeout;
   private final List<Shard> shards = new ArrayList<>();
   private final AtomicInteger rotation = new AtomicInteger();
   private volatile boolean closed;
 
   HttpConnectionPool(S3Config config, EventLoops eventLoops) {
+    this(config, eventLoops, MAX_CONNECTIONS, QUEUE_TIMEOUT);
+  }
+
+  HttpConnectionPool(
+      S3Config config, EventLoops eventLoops, int maxConnections, Duration queueTimeout) {
+    this.maxConnections = maxConnections;
+    this.queueTimeout = queueTimeout;
     URI endpoint = config.getRequestEndpoint();
     proxy = config.proxy().orElse(null);
     idleTimeout = config.idleTimeout();
@@ -110,7 +119,7 @@ final class HttpConnectionPool implements AutoCloseable {
   /** Prefers the caller's own event loop, which needs no wake-up. */
   private Shard chooseShard(FullHttpRequest request) {
     for (Shard shard : shards) {
-      if (shard.loop.inEventLoop() && shard.waiting.isEmpty()) {
+      if (shard.loop.inEventLoop() && !shard.full) {
         return shard;
       }
     }
@@ -118,7 +127,14 @@ final class HttpConnectionPool implements AutoCloseable {
         !request.method().equals(HttpMethod.GET)
             && request.content().readableBytes() <= MAX_SMALL_BODY_BYTES;
     int position = rotation.addAndGet(small ? 1 : SMALL_REQUEST_RUN_LENGTH);
-    return shards.get(Math.floorMod(position / SMALL_REQUEST_RUN_LENGTH, shards.size()));
+    int firstIndex = Math.floorMod(position / SMALL_REQUEST_RUN_LENGTH, shards.size());
+    for (int offset = 0; offset < shards.size(); offset++) {
+      Shard shard = shards.get((firstIndex + offset) % shards.size());
+      if (!shard.full) {
+        return shard;
+      }
+    }
+    return shards.get(firstIndex);
   }
 
   void sendRequest(FullHttpRequest request, ResponseListener listener) {
@@ -159,6 +175,10 @@ final class HttpConnectionPool implements AutoCloseable {
     final Set<Connection> connections = new HashSet<>();
     final Deque<Connection> idle = new ArrayDeque<>();
     final Deque<Exchange> waiting = new ArrayDeque<>();
+    boolean timeoutScheduled;
+
+    /** Whether a new request would wait. Any thread may read it. */
+    volatile boolean full;
 
     Shard(EventLoop loop) {
       this.loop = loop;
@@ -167,16 +187,36 @@ final class HttpConnectionPool implements AutoCloseable {
     void dispatchWaiting() {
       while (!waiting.isEmpty()) {
         long waitedNanos = System.nanoTime() - waiting.element().startNanos;
-        if (closed || waitedNanos > TimeUnit.SECONDS.toNanos(QUEUE_TIMEOUT_SECONDS)) {
+        if (closed || waitedNanos > queueTimeout.toNanos()) {
           var cause = closed ? createClosedError() : new IOException("all connections are busy");
           waiting.remove().listener.onFailure(cause, /* sent= */ false);
         } else if (!idle.isEmpty()) {
           idle.pop().startExchange(waiting.remove());
-        } else if (connections.size() < MAX_CONNECTIONS / shards.size()) {
+        } else if (canConnect()) {
           new Connection(this).connect(waiting.remove());
         } else {
-          return;
+          scheduleTimeout(queueTimeout.toNanos() - waitedNanos);
+          break;
         }
+      }
+      full = idle.isEmpty() && !canConnect();
+    }
+
+    private boolean canConnect() {
+      return connections.size() < maxConnections / shards.size();
+    }
+
+    /** Suspended streams can hold every connection without causing an event. */
+    private void scheduleTimeout(long delayNanos) {
+      if (!timeoutScheduled) {
+        timeoutScheduled = true;
+        loop.schedule(
+            () -> {
+              timeoutScheduled = false;
+              dispatchWaiting();
+            },
+            delayNanos,
+            TimeUnit.NANOSECONDS);
       }
     }
   }

@@ -1,0 +1,83 @@
+package io.listguard.objectstore.s3;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Closer;
+import io.listguard.protocol.rpc.EventLoops;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A pool with one connection on each event loop, to a server that never responds. */
+class HttpConnectionPoolTest {
+  @AutoClose private final Closer resources = Closer.create();
+  private ServerSocket server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = resources.register(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
+    server.setSoTimeout(30_000);
+  }
+
+  @Test
+  void queuedRequestTimesOutWithoutAnotherEvent() throws IOException {
+    HttpConnectionPool pool = createPool(1, Duration.ofSeconds(3));
+    occupyConnection(pool);
+
+    assertThatThrownBy(() -> sendRequest(pool).get(30, SECONDS))
+        .hasMessageContaining("all connections are busy");
+  }
+
+  @Test
+  void requestUsesAnEventLoopThatHasAFreeConnection() throws IOException {
+    HttpConnectionPool pool = createPool(2, Duration.ofHours(1));
+
+    occupyConnection(pool);
+    occupyConnection(pool);
+  }
+
+  private HttpConnectionPool createPool(int loopCount, Duration queueTimeout) {
+    var loops = new EventLoops("test", loopCount);
+    resources.register(loops::close);
+    S3Config config =
+        S3Config.fromEnvironment(
+            Map.of(
+                "LISTGUARD_STORE_ENDPOINT",
+                "http://127.0.0.1:" + server.getLocalPort(),
+                "LISTGUARD_BUCKET",
+                "bucket",
+                "AWS_ACCESS_KEY_ID",
+                "access",
+                "AWS_SECRET_ACCESS_KEY",
+                "secret",
+                S3Config.getVariable(S3Config.IDLE_TIMEOUT.key()),
+                "1h"));
+    var pool = new HttpConnectionPool(config, loops, loopCount, queueTimeout);
+    resources.register(pool::close);
+    return pool;
+  }
+
+  /** Returns once the server has received a request on a new connection. */
+  private void occupyConnection(HttpConnectionPool pool) throws IOException {
+    var unused = sendRequest(pool);
+    resources.register(server.accept()).getInputStream().skipNBytes(1);
+  }
+
+  private static CompletableFuture<byte[]> sendRequest(HttpConnectionPool pool) {
+    var reader =
+        new ResponseReader<>(new S3Request(HttpMethod.HEAD, "key", null), (headers, body) -> body);
+    pool.sendRequest(
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/"), reader);
+    return reader.result;
+  }
+}
