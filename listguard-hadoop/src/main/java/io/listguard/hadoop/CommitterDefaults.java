@@ -1,5 +1,6 @@
 package io.listguard.hadoop;
 
+import io.listguard.hadoop.spark.SessionDefaults;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 import org.slf4j.Logger;
@@ -8,12 +9,34 @@ import org.slf4j.LoggerFactory;
 /** Makes the atomic committer MapReduce's default, and reports a job that does not use it. */
 public final class CommitterDefaults {
   public static final String FACTORY_KEY = "mapreduce.outputcommitter.factory.scheme.listguard";
+  public static final boolean HAS_SPARK_CORE = canLoadClass("org.apache.spark.SparkContext$");
+  public static final boolean HAS_SPARK_SQL =
+      HAS_SPARK_CORE && canLoadClass("org.apache.spark.sql.execution.SQLExecution");
+
+  /** The end of the path from which Hive moves a job's files to their table. */
+  public static final String HIVE_STAGING_SUFFIX = "/-ext-10000";
 
   private static final Logger LOG = LoggerFactory.getLogger(CommitterDefaults.class);
   private static final String STOCK_STAGING_DIRECTORY = "/_temporary/";
   private static final AtomicBoolean STOCK_COMMIT_REPORTED = new AtomicBoolean();
 
   private CommitterDefaults() {}
+
+  private static boolean canLoadClass(String name) {
+    try {
+      Class.forName(name);
+      return true;
+    } catch (ClassNotFoundException | NoClassDefFoundError e) {
+      return false;
+    }
+  }
+
+  /** Covers a session that did not load this jar's extensions, as in PySpark 3.5. */
+  static void configureSparkSession() {
+    if (HAS_SPARK_SQL) {
+      SessionDefaults.configureRunningQuery();
+    }
+  }
 
   /** A default resource would override the site files that were registered before it. */
   static void registerFactory() {
@@ -22,13 +45,14 @@ public final class CommitterDefaults {
     }
   }
 
-  /** Logs the first rename with which {@code FileOutputCommitter} publishes a file. */
+  /** Logs the first rename with which {@code FileOutputCommitter} or Hive publishes a file. */
   static void reportStockCommit(String source, String destination) {
-    if (source.contains(STOCK_STAGING_DIRECTORY)
+    if ((source.contains(STOCK_STAGING_DIRECTORY) || source.contains(HIVE_STAGING_SUFFIX))
         && !destination.contains(STOCK_STAGING_DIRECTORY)
         && !STOCK_COMMIT_REPORTED.getAndSet(true)) {
       LOG.warn(
-          "{} is being committed file by file, which is slow and not atomic. For Spark SQL, set"
+          "{} is committed without the atomic committer, so readers may see part of its job."
+              + " For Spark SQL, set"
               + " spark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol."
               + " ListGuard's docs/using/spark.md lists the jobs that use the stock committer.",
           destination);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.listguard.hadoop.commit.AtomicCommitter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the results of Hadoop's {@code globStatus}, which reads one directory at a time and fails
- * on a name with a colon. This class reads the directories of each level concurrently.
+ * on a name with a colon. This class reads the directories of each level concurrently, and skips
+ * the staging directories of jobs.
  */
 record GlobSearch(
     ListGuardFileSystem fileSystem, StatusFactory statuses, FileSystem.Statistics statistics) {
@@ -57,7 +59,12 @@ record GlobSearch(
           listed =
               listChildren(
                   paths,
-                  child -> (matchesFiles || child.isDirectory()) && names.accept(child.getPath()));
+                  child ->
+                      names.accept(child.getPath())
+                          && (child.isDirectory()
+                              ? !AtomicCommitter.isHiddenFromGlob(
+                                  child.getPath().getName(), component)
+                              : matchesFiles));
           paths = Lists.transform(listed, FileStatus::getPath);
         } else {
           listed = null;

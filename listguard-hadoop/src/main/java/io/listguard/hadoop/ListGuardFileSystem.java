@@ -8,6 +8,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
+import io.listguard.hadoop.commit.StockJobCommit;
 import io.listguard.protocol.listing.ListingCursor;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.FileNotFoundException;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
@@ -52,6 +54,13 @@ public class ListGuardFileSystem extends FileSystem {
   static {
     // Hadoop loads this class at a process's first use of any file system, before any committer.
     CommitterDefaults.registerFactory();
+  }
+
+  private enum RenameResult {
+    RENAMED,
+    DESTINATION_EXISTS,
+    /** The source is missing, or the destination's parent is not a directory. */
+    PATH_NOT_FOUND
   }
 
   private final Function<ClientSettings, ListGuardClient> clientFactory;
@@ -232,12 +241,30 @@ public class ListGuardFileSystem extends FileSystem {
       return false;
     }
     CommitterDefaults.reportStockCommit(source, destination);
-    if (tryRename(source, destination)) {
+    if (StockJobCommit.isMarker(source)) {
+      new StockJobCommit(this).publishTasks(sourcePath, destinationPath);
       return true;
     }
     String child =
         (destination.equals("/") ? "" : destination) + source.substring(source.lastIndexOf('/'));
-    return isExistingDirectory(destination) && tryRename(source, child);
+    // Repeats if a destination that existed at one request is absent at the next.
+    while (true) {
+      RenameResult result =
+          destination.equals("/")
+              ? RenameResult.DESTINATION_EXISTS
+              : tryRename(source, destination);
+      if (result != RenameResult.DESTINATION_EXISTS) {
+        return result == RenameResult.RENAMED;
+      }
+      Optional<FileInfo> existing =
+          HadoopErrors.awaitIfFound(client.lookupAsync(destination), destination);
+      if (existing.isPresent()) {
+        result = existing.get().isDirectory() ? tryRename(source, child) : result;
+        if (result != RenameResult.PATH_NOT_FOUND || !exists(sourcePath)) {
+          return result == RenameResult.RENAMED;
+        }
+      }
+    }
   }
 
   @Override
@@ -250,15 +277,19 @@ public class ListGuardFileSystem extends FileSystem {
         Arrays.asList(options).contains(Options.Rename.OVERWRITE));
   }
 
-  private boolean tryRename(String source, String destination) throws IOException {
+  private RenameResult tryRename(String source, String destination) throws IOException {
     if (source.equals(destination)) {
-      return HadoopErrors.awaitIfFound(client.lookupAsync(source), source).isPresent();
+      return HadoopErrors.awaitIfFound(client.lookupAsync(source), source).isPresent()
+          ? RenameResult.RENAMED
+          : RenameResult.PATH_NOT_FOUND;
     }
     try {
       renameExactly(source, destination, /* overwrite= */ false);
-      return true;
-    } catch (FileNotFoundException | FileAlreadyExistsException | ParentNotDirectoryException e) {
-      return false;
+      return RenameResult.RENAMED;
+    } catch (FileAlreadyExistsException e) {
+      return RenameResult.DESTINATION_EXISTS;
+    } catch (FileNotFoundException | ParentNotDirectoryException e) {
+      return RenameResult.PATH_NOT_FOUND;
     }
   }
 
@@ -289,6 +320,11 @@ public class ListGuardFileSystem extends FileSystem {
       if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
         throw HadoopErrors.translateFailure(e, target);
       }
+      // That caller acknowledges a missing path, so an object that is not listed yet must go too.
+      if (e.getCode() == ErrorCode.NOT_FOUND
+          && CallStack.hasCaller("org.apache.hadoop.fs.impl.DefaultBulkDeleteOperation")) {
+        return HadoopErrors.awaitResult(client.deleteObjectAsync(target));
+      }
     }
     return false;
   }
@@ -296,6 +332,14 @@ public class ListGuardFileSystem extends FileSystem {
   @Override
   public FileStatus[] listStatus(Path path) throws IOException {
     return statuses.decodeListing(makeQualified(path), fetchListing(path, ListOptions.CHILDREN));
+  }
+
+  @Override
+  public FileStatus[] listStatus(Path path, PathFilter filter) throws IOException {
+    var stockCommit = new StockJobCommit(this);
+    return stockCommit.isCommitListing(path, filter)
+        ? new FileStatus[] {stockCommit.createMarkerDirectory(path)}
+        : super.listStatus(path, filter);
   }
 
   @Override
@@ -399,6 +443,8 @@ public class ListGuardFileSystem extends FileSystem {
 
   @Override
   public Path getWorkingDirectory() {
+    // Spark SQL qualifies its output with this call, just before it chooses a commit protocol.
+    CommitterDefaults.configureSparkSession();
     return workingDirectory;
   }
 

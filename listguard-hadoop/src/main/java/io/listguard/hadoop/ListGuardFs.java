@@ -63,7 +63,7 @@ public final class ListGuardFs extends DelegateToFileSystem {
 
   @Override
   public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path) throws IOException {
-    return fileSystem.listLocatedStatus(path);
+    return FileContextListing.listLocatedStatus(fileSystem, path);
   }
 
   /** The client validates names, and allows the colon that Hadoop's default refuses. */

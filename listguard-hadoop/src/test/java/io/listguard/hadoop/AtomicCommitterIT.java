@@ -21,6 +21,7 @@ import org.apache.hadoop.mapreduce.JobStatus;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
 import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
@@ -66,7 +67,7 @@ class AtomicCommitterIT {
     Attempt aborted = writeFiles(1, 0, "day=1/aborted");
     Attempt straggler = writeFiles(2, 0, "day=1/late");
     winner.commitTask();
-    speculative.commitTask();
+    assertThatIOException().isThrownBy(speculative::commitTask);
     aborted.committer().abortTask(aborted.context());
     writeFiles(1, 1, "day=1/retried").commitTask();
     assertThat(fileSystem.exists(table)).isFalse();
@@ -98,6 +99,54 @@ class AtomicCommitterIT {
 
     jobCommit.get();
     assertThat(listFiles(parent)).hasSize(2 + 2 * taskCount);
+  }
+
+  @Test
+  void retryReplacesAnAttemptThatCommittedWithoutReportingSuccess() throws IOException {
+    writeFiles(0, 0, "day=1/part-0", "day=2/lost").commitTask();
+    writeFiles(1, 0, "day=2/part-1").commitTask();
+    writeFiles(0, 1, "day=1/part-0", "day=3/lost").commitTask();
+    Attempt paused = writeFiles(0, 3, "day=1/paused");
+
+    writeFiles(0, 2, "day=1/part-0", "day=4/retried").commitTask().commitTask();
+
+    assertThatIOException().isThrownBy(paused::commitTask);
+    driver.commitJob();
+    assertThat(listFiles(parent + "/table"))
+        .containsExactly("_SUCCESS", "day=1/part-0", "day=2/part-1", "day=4/retried");
+  }
+
+  @Test
+  void jobFailsIfATaskUsedTheStockCommitter() throws IOException {
+    configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+    TaskAttemptContext context = createAttempt(0, 0).context();
+    var stockCommitter = new FileOutputCommitter(table, context);
+    touch(fileSystem, new Path(stockCommitter.getWorkPath(), "part-0"));
+    stockCommitter.commitTask(context);
+
+    assertThatIOException().isThrownBy(driver::commitJob).withMessageContaining("stock committer");
+    driver.committer().abortJob(driver.context(), JobStatus.State.FAILED);
+
+    assertThat(listFiles(parent)).isEmpty();
+  }
+
+  @Test
+  void wildcardsMatchNoStagedPath() throws IOException {
+    writeFiles(0, 0, "day=1/committed").commitTask();
+    writeFiles(1, 0, "day=1/running");
+
+    for (int depth = 1; depth <= 7; depth++) {
+      assertThat(fileSystem.globStatus(new Path(parent + "/*".repeat(depth)))).isEmpty();
+    }
+  }
+
+  /** A reader with its own glob implementation filters only the names below the matches. */
+  @Test
+  void namesInsideTheStagingDirectoryAreHidden() throws IOException {
+    writeFiles(0, 0, "committed").commitTask();
+    writeFiles(1, 0, "running");
+
+    assertThat(listFiles(parent)).allMatch(name -> name.matches("(_[^/]*/){3}.*"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.listguard.hadoop;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
@@ -65,6 +66,13 @@ public final class ConcurrentSparkJobs {
     table = "new_path_dynamic";
     runPair(() -> saveDynamic("slow", "1,2"), () -> saveDynamic("fast", "2,3"));
 
+    table = "ignore_beside_failed_job";
+    runPair(
+        () -> save("slow", "1", "ignore"),
+        // FutureTask.run does not throw the failure of its job.
+        new FutureTask<>(
+            () -> createWriter("failing", "1", "append").save(getPath() + "/x"), null));
+
     table = "failed_path_overwrite";
     save("old", "0", "errorifexists");
     runAlone(() -> save("failing", "0", "overwrite"));
@@ -84,6 +92,23 @@ public final class ConcurrentSparkJobs {
 
     createTable("dropped_partition");
     runPair(() -> insert("INTO %s", "slow", "0,1"), () -> insert("OVERWRITE %s", "fast", "1"));
+
+    createTable("dropped_empty_partition");
+    spark.sql("INSERT OVERWRITE " + table + " PARTITION (day=0) SELECT 'none' FROM range(0)");
+    runPair(() -> insert("INTO %s", "slow", "0"), () -> insert("OVERWRITE %s", "fast", "1"));
+
+    createTable("dropped_multi_insert");
+    runPair(
+        () ->
+            spark.sql(
+                "FROM (%s) INSERT INTO %s SELECT job, 0 INSERT INTO %2$s SELECT job, 7"
+                    .formatted(select("slow", ""), table)),
+        () -> insert("OVERWRITE %s", "fast", "1"));
+
+    table = "if_not_exists_old_directory";
+    createWriter("old", "0,1", "errorifexists").option("path", getPath()).saveAsTable(table);
+    spark.sql("ALTER TABLE " + table + " DROP PARTITION (day=1)");
+    runPair(() -> insert(createDay, "slow", ""), () -> insert(createDay, "fast", ""));
 
     createTable("multi_insert");
     runAlone(

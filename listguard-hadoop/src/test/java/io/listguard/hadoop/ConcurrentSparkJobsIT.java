@@ -39,11 +39,15 @@ class ConcurrentSparkJobsIT {
             old_path_overwrite succeeded slow/1 slow/2
             old_path_append succeeded fast/2 fast/3 slow/1 slow/2
             new_path_dynamic succeeded fast/3 slow/1 slow/2
+            ignore_beside_failed_job succeeded slow/1
             failed_path_overwrite failed old/0
             new_static_partition succeeded old/0 slow/1
             partition_if_not_exists succeeded fast/1 old/0
             different_partitions succeeded fast/2 old/0 slow/1
             dropped_partition failed fast/1
+            dropped_empty_partition failed fast/1
+            dropped_multi_insert failed fast/1
+            if_not_exists_old_directory succeeded fast/1 old/0
             multi_insert succeeded new/0 new/1 old/0
             new_table_errorifexists failed fast/2 fast/3
             new_table_overwrite failed fast/2 fast/3

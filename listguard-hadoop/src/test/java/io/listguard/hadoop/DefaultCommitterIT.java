@@ -23,6 +23,13 @@ import org.junit.jupiter.api.Test;
 class DefaultCommitterIT {
   private final String parent = "/" + UUID.randomUUID();
 
+  /** PySpark does not find the service file of a jar in {@code --jars}. */
+  @Test
+  void generatedConfigurationNamesTheFileSystem() {
+    assertThat(SharedCluster.createConfiguration().get("fs.listguard.impl"))
+        .isEqualTo(ListGuardFileSystem.class.getName());
+  }
+
   @Test
   void jobOfAnUnknownEngineKeepsTheStockCommitter() throws IOException {
     CommitterJob job = createSubmittedJob(parent + "/table");
@@ -46,7 +53,7 @@ class DefaultCommitterIT {
   }
 
   @Test
-  @Tag("spark")
+  @Tag("external-clients")
   void defaultsApplyOnSpark3() throws Exception {
     checkCommitters(Programs.resolveSpark("spark-sql_2.12", "3.5.10"), "none");
   }
@@ -72,9 +79,14 @@ class DefaultCommitterIT {
             "own_factory stock 2",
             "summary stock 2",
             "custom_location stock 2",
+            "custom_location stock 2",
             "rdd atomic 2",
             "rdd atomic 2",
+            "rdd_dataset atomic 2",
+            "stock_driver stock 2",
             "mapreduce atomic 4",
+            "no_extensions atomic 2",
+            "hive refused",
             "own_protocol stock 2",
             "own_protocol_text atomic 2",
             recursiveListingSchemes);

@@ -1,5 +1,6 @@
 package io.listguard.hadoop;
 
+import io.listguard.hadoop.spark.AtomicCommitProtocol;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -9,11 +10,17 @@ import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.OutputCommitter;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkException;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
@@ -44,6 +51,17 @@ public final class DefaultCommitterJobs {
         outputs.write("copy", context.getCurrentKey(), recordCommitter(0));
       }
       outputs.close();
+    }
+  }
+
+  /** Behaves as a driver does that creates its committer before it loads the file system. */
+  public static final class StockDriverFormat extends TextOutputFormat<Integer, String> {
+    @Override
+    public synchronized OutputCommitter getOutputCommitter(TaskAttemptContext context)
+        throws IOException {
+      return TaskContext.get() == null
+          ? new FileOutputCommitter(getOutputPath(context), context)
+          : super.getOutputCommitter(context);
     }
   }
 
@@ -88,10 +106,16 @@ public final class DefaultCommitterJobs {
         "org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory");
     runWithOption("summary", "parquet.summary.metadata.level", "ALL");
 
-    runWrite("custom_location", "parquet", this::overwriteCustomLocation);
+    for (String format : List.of("parquet", "json")) {
+      runWrite("custom_location", format, path -> overwriteCustomLocation(path, format));
+    }
     runWrite("rdd", "text", this::saveRdd);
     runWrite("rdd", "text", this::saveRdd);
+    runWrite("rdd_dataset", "text", this::saveRddAsDataset);
+    runWrite("stock_driver", "text", this::saveRddWithStockDriver);
     runWrite("mapreduce", "text", this::runMapReduce);
+    runWrite("no_extensions", "parquet", this::writeWithoutExtensions);
+    forceProtocolForHive();
 
     spark
         .conf()
@@ -103,13 +127,27 @@ public final class DefaultCommitterJobs {
     System.out.println(spark.conf().get("spark.sql.sources.useListFilesFileSystemList", "none"));
   }
 
+  /** Passes the kind of path that an insert into a Hive-format table does. */
+  private static void forceProtocolForHive() {
+    try {
+      var unused = new AtomicCommitProtocol("job", directory + "/.hive-staging/-ext-10000", false);
+    } catch (UnsupportedOperationException e) {
+      System.out.println("hive refused");
+    }
+  }
+
   private void runWithOption(String name, String key, String value) throws Exception {
     runWrite(name, "parquet", path -> createWriter().option(key, value).parquet(path));
   }
 
   private void runWrite(String name, String format, Write write) throws Exception {
     String path = directory + "/" + name;
-    write.writeTo(path);
+    try {
+      write.writeTo(path);
+    } catch (SparkException e) {
+      System.out.println(name + " failed: " + e.getMessage());
+      return;
+    }
     System.out.println(
         name + " " + committerName + " " + spark.read().format(format).load(path).count());
   }
@@ -123,17 +161,40 @@ public final class DefaultCommitterJobs {
     return spark.sql(selectRows()).write();
   }
 
-  private void overwriteCustomLocation(String path) {
-    spark.sql("CREATE TABLE moved (value STRING, day INT) USING parquet PARTITIONED BY (day)");
+  private void overwriteCustomLocation(String path, String format) {
+    spark.sql("DROP TABLE IF EXISTS moved");
+    spark.sql(
+        "CREATE TABLE moved (value STRING, day INT) USING " + format + " PARTITIONED BY (day)");
     spark.sql("ALTER TABLE moved ADD PARTITION (day=1) LOCATION '" + path + "'");
     spark.sql("INSERT OVERWRITE moved PARTITION (day=1) " + selectRows());
   }
 
-  private void saveRdd(String path) {
-    JavaSparkContext.fromSparkContext(spark.sparkContext())
+  private JavaPairRDD<Integer, String> createRdd() {
+    return JavaSparkContext.fromSparkContext(spark.sparkContext())
         .parallelize(List.of(1, 2), 2)
-        .mapToPair(id -> new Tuple2<>(id, recordCommitter(id)))
-        .saveAsNewAPIHadoopFile(path, Integer.class, String.class, TextOutputFormat.class);
+        .mapToPair(id -> new Tuple2<>(id, recordCommitter(id)));
+  }
+
+  private void saveRdd(String path) {
+    createRdd().saveAsNewAPIHadoopFile(path, Integer.class, String.class, TextOutputFormat.class);
+  }
+
+  /** Passes a configuration that is not a {@code JobConf}, as PySpark does. */
+  private void saveRddAsDataset(String path) {
+    var configuration = new Configuration(spark.sparkContext().hadoopConfiguration());
+    configuration.set(FileOutputFormat.OUTDIR, path);
+    createRdd().saveAsNewAPIHadoopDataset(configuration);
+  }
+
+  private void saveRddWithStockDriver(String path) {
+    createRdd().saveAsNewAPIHadoopFile(path, Integer.class, String.class, StockDriverFormat.class);
+  }
+
+  /** Uses the constructor that loads no session extensions, as PySpark 3.5 does. */
+  private void writeWithoutExtensions(String path) throws ReflectiveOperationException {
+    SparkSession session =
+        spark.getClass().getConstructor(SparkContext.class).newInstance(spark.sparkContext());
+    session.sql(selectRows()).write().parquet(path);
   }
 
   private void runMapReduce(String path) throws Exception {

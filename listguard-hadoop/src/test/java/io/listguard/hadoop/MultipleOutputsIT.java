@@ -1,6 +1,7 @@
 package io.listguard.hadoop;
 
 import static io.listguard.hadoop.CommitterJob.listFiles;
+import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -64,6 +65,28 @@ class MultipleOutputsIT {
             firstName + "/first",
             secondName + "/_SUCCESS",
             secondName + "/second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "spark.sql.sources.writeJobUUID, uuid",
+    "mapreduce.fileoutputcommitter.marksuccessfuljobs, false"
+  })
+  void filesInTheStockWorkPathAreCommitted(String key, String value) throws IOException {
+    var output = new Path(parent, "table");
+    var job = new CommitterJob(output.toString(), 1);
+    job.configuration.set(key, value);
+    job.setupJob();
+    for (int task = 0; task < 2; task++) {
+      Path workPath = FileOutputCommitter.getTaskAttemptPath(job.createContext(task), output);
+      touch(SharedCluster.getFileSystem(), new Path(workPath, "named-" + task));
+    }
+
+    job.runTask(0, "part-0").commitJob();
+
+    assertThat(listFiles(parent))
+        .filteredOn(name -> !name.endsWith("_SUCCESS"))
+        .containsExactly("table/named-0", "table/part-0");
   }
 
   /** Spark skips a name that starts with "_" only if it contains no "=". */

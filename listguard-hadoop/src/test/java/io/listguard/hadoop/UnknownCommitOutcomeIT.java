@@ -52,11 +52,11 @@ class UnknownCommitOutcomeIT {
 
     assertThatThrownBy(job::commitJob)
         .isInstanceOf(OutcomeUnknownException.class)
-        .hasMessageContaining("/published");
+        .hasMessageContaining("/_published");
     endFaults();
     job.abortJob();
 
-    assertThat(SharedCluster.getFileSystem().globStatus(new Path(table + "/../_*/published")))
+    assertThat(SharedCluster.getFileSystem().globStatus(new Path(table + "/../_*/_published")))
         .hasSize(1);
     assertThatIOException().isThrownBy(new CommitterJob(table, 1)::setupJob);
     job.commitJob();

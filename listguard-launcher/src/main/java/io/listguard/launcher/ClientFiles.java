@@ -99,6 +99,8 @@ final class ClientFiles {
 
   private static String formatCoreSite(Map<String, String> variables) {
     var xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<configuration>\n");
+    // Hadoop reads its service files once, which in PySpark is before --jars is on the class path.
+    xml.append(formatProperty("fs.listguard.impl", "io.listguard.hadoop.ListGuardFileSystem"));
     xml.append(
         formatProperty("fs.AbstractFileSystem.listguard.impl", "io.listguard.hadoop.ListGuardFs"));
     HadoopKeys.VARIABLES_BY_KEY.forEach(

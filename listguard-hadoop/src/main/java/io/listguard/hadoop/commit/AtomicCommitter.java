@@ -3,15 +3,18 @@ package io.listguard.hadoop.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.spark.SparkJobIds;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
@@ -27,12 +30,12 @@ import org.slf4j.LoggerFactory;
  * directory, in {@code _temporary-JOB-HASH}, where the hash is of the output's name:
  *
  * <pre>
- * JOB_ATTEMPT/started/                        created by the one job that owns this id
- * JOB_ATTEMPT/attempts/TASK_ATTEMPT/output/   the files of a running attempt
- * JOB_ATTEMPT/attempts/TASK_ATTEMPT/marker
- * JOB_ATTEMPT/committed/TASK                  the marker of the attempt that won
- * JOB_ATTEMPT/output/                         the files of all committed tasks
- * published/                                  the marker of the job attempt that won
+ * _JOB_ATTEMPT/_started/                        created by the one job that owns this id
+ * _JOB_ATTEMPT/_attempts/TASK_ATTEMPT/output/   the files of a running attempt
+ * _JOB_ATTEMPT/_attempts/TASK_ATTEMPT/marker    its {@link TaskManifest}
+ * _JOB_ATTEMPT/_committed/TASK-INDEX            the marker of each commit of a task, from 0
+ * _JOB_ATTEMPT/_output/                         the files of all committed tasks
+ * _published/                                   the marker of the job attempt that won
  * </pre>
  *
  * <p>Invariant: the output receives all files of at most one attempt of each task, from at most one
@@ -43,6 +46,8 @@ import org.slf4j.LoggerFactory;
  */
 public class AtomicCommitter extends FileOutputCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(AtomicCommitter.class);
+  private static final String STAGING_PREFIX = PENDING_DIR_NAME + "-";
+  private static final Pattern STAGING_NAME = Pattern.compile(STAGING_PREFIX + ".+-[0-9a-f]{16}");
 
   private enum JobState {
     /** This instance has not set up the job, though another one may have. */
@@ -56,6 +61,7 @@ public class AtomicCommitter extends FileOutputCommitter {
   protected final ListGuardFileSystem fileSystem;
   protected final ListGuardClient client;
   private final Path outputDirectory;
+  private final String jobId;
   private final Path jobDirectory;
   private final int jobAttempt;
   private final String jobAttemptPath;
@@ -63,6 +69,8 @@ public class AtomicCommitter extends FileOutputCommitter {
   private final MarkedBatch jobCommit;
   private final Path attemptDirectory;
   private volatile JobState state = JobState.INITIAL;
+  private int earlierCommitCount;
+  private boolean taskCommitted;
 
   /** Creates a committer. {@code jobId} is equal in the job's driver and tasks. */
   public AtomicCommitter(Path outputPath, TaskAttemptContext context, String jobId)
@@ -75,22 +83,31 @@ public class AtomicCommitter extends FileOutputCommitter {
     fileSystem = listGuard;
     client = fileSystem.getClient();
     outputDirectory = fileSystem.makeQualified(outputPath);
+    this.jobId = jobId;
     jobDirectory = getJobDirectory(outputDirectory, jobId);
     jobAttempt = context.getConfiguration().getInt(MRJobConfig.APPLICATION_ATTEMPT_ID, 0);
     String jobPath = fileSystem.toClientPath(jobDirectory);
-    jobAttemptPath = jobPath + "/" + jobAttempt;
-    jobMarker = new Move(jobAttemptPath + "/sealed", jobPath + "/published");
+    jobAttemptPath = jobPath + "/_" + jobAttempt;
+    jobMarker = new Move(getStagingPath("sealed"), jobPath + "/_published");
     jobCommit = new MarkedBatch(client, jobMarker);
     attemptDirectory =
-        new Path(jobDirectory, jobAttempt + "/attempts/" + context.getTaskAttemptID());
+        new Path(jobDirectory, "_" + jobAttempt + "/_attempts/" + context.getTaskAttemptID());
   }
 
   /** The output's name is hashed, because Spark reads a directory whose name contains "=". */
-  private static Path getJobDirectory(Path output, String jobId) {
+  static Path getJobDirectory(Path output, String jobId) {
     long nameHash = Hashing.sha256().hashString(output.getName(), UTF_8).asLong();
     return new Path(
         Objects.requireNonNullElse(output.getParent(), output),
-        "%s-%s-%016x".formatted(PENDING_DIR_NAME, jobId, nameHash));
+        "%s%s-%016x".formatted(STAGING_PREFIX, jobId, nameHash));
+  }
+
+  /**
+   * Returns whether {@code name} is a staging directory and {@code globComponent} does not start
+   * with an underscore. Spark reads the matches of a glob even if their names are hidden.
+   */
+  public static boolean isHiddenFromGlob(String name, String globComponent) {
+    return !globComponent.startsWith("_") && STAGING_NAME.matcher(name).matches();
   }
 
   /** Returns the rules of the job commit, or throws to refuse it. Every new plan calls it again. */
@@ -100,7 +117,7 @@ public class AtomicCommitter extends FileOutputCommitter {
 
   /** Returns the client path of {@code name} in the directory of this attempt of the job. */
   protected final String getStagingPath(String name) {
-    return jobAttemptPath + "/" + name;
+    return jobAttemptPath + "/_" + name;
   }
 
   protected final String getStagedOutputPath() {
@@ -135,6 +152,7 @@ public class AtomicCommitter extends FileOutputCommitter {
     for (String name : List.of("attempts", "committed", "output")) {
       client.createDirectories(getStagingPath(name));
     }
+    SparkJobIds.setJobId(outputDirectory, jobId);
   }
 
   private boolean tryStartJob() throws IOException {
@@ -149,11 +167,19 @@ public class AtomicCommitter extends FileOutputCommitter {
   }
 
   @Override
-  public void setupTask(TaskAttemptContext context) throws IOException {
+  public synchronized void setupTask(TaskAttemptContext context) throws IOException {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
     client.createDirectory(attemptPath);
     client.createDirectory(attemptPath + "/output");
-    client.put(attemptPath + "/marker", new byte[0], CreateOptions.EXCLUSIVE);
+    while (client.exists(getTaskMarkerPath(context, earlierCommitCount))) {
+      earlierCommitCount++;
+    }
+  }
+
+  private String getTaskMarkerPath(TaskAttemptContext context, int commitIndex) {
+    TaskID task = context.getTaskAttemptID().getTaskID();
+    return getStagingPath(
+        "committed/" + task.getTaskType() + "-" + task.getId() + "-" + commitIndex);
   }
 
   /** An attempt without files commits too, so that it excludes the other attempts. */
@@ -162,14 +188,35 @@ public class AtomicCommitter extends FileOutputCommitter {
     return true;
   }
 
+  /**
+   * Replaces an attempt that committed before {@link #setupTask}, which the engine has therefore
+   * declared failed. Fails if another attempt has committed since.
+   */
   @Override
-  public void commitTask(TaskAttemptContext context) throws IOException {
+  public synchronized void commitTask(TaskAttemptContext context) throws IOException {
+    if (taskCommitted) {
+      return;
+    }
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
-    TaskID task = context.getTaskAttemptID().getTaskID();
-    String marker = getStagingPath("committed/" + task.getTaskType() + "-" + task.getId());
     var output = new Move(attemptPath + "/output", getStagedOutputPath());
-    new MarkedBatch(client, new Move(attemptPath + "/marker", marker))
-        .applyOnce(() -> new TreeMerge(client, CommitRules.APPEND).planBatch(output));
+    var marker = new Move(attemptPath + "/marker", getTaskMarkerPath(context, earlierCommitCount));
+    new TaskManifest(client, marker.source()).writePaths(output);
+    new MarkedBatch(client, marker)
+        .applyOnce(
+            () -> {
+              Batch batch = new TreeMerge(client, CommitRules.APPEND).planBatch(output);
+              if (earlierCommitCount > 0) {
+                new TaskManifest(client, getTaskMarkerPath(context, earlierCommitCount - 1))
+                    .addDeletes(batch);
+              }
+              return batch;
+            });
+    if (client.exists(marker.source())) {
+      throw new IOException(
+          "Cannot commit %s: another attempt of its task committed while it ran"
+              .formatted(context.getTaskAttemptID()));
+    }
+    taskCommitted = true;
   }
 
   @Override
@@ -193,6 +240,7 @@ public class AtomicCommitter extends FileOutputCommitter {
           return new TreeMerge(client, getRules(context)).planBatch(output);
         });
     state = JobState.PUBLISHED;
+    SparkJobIds.setJobId(outputDirectory, null);
     try {
       fileSystem.delete(jobDirectory, /* recursive= */ true);
     } catch (IOException e) {
@@ -228,11 +276,16 @@ public class AtomicCommitter extends FileOutputCommitter {
     if (state == JobState.REFUSED) {
       return;
     }
+    SparkJobIds.setJobId(outputDirectory, null);
     for (int attempt = jobAttempt; attempt >= 0; attempt--) {
-      fileSystem.delete(new Path(jobDirectory, String.valueOf(attempt)), /* recursive= */ true);
+      fileSystem.delete(new Path(jobDirectory, "_" + attempt), /* recursive= */ true);
     }
     deleteIfEmpty(jobDirectory);
+    deleteStockFiles(context);
   }
+
+  /** Deletes what this job's tasks left in the stock committer's staging directory. */
+  protected void deleteStockFiles(JobContext context) throws IOException {}
 
   protected final void deleteIfEmpty(Path directory) throws IOException {
     try {

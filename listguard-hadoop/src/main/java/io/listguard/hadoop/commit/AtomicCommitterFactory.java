@@ -1,5 +1,7 @@
 package io.listguard.hadoop.commit;
 
+import io.listguard.hadoop.CommitterDefaults;
+import io.listguard.hadoop.spark.SparkJobIds;
 import io.listguard.hadoop.spark.SparkSqlCommitter;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
@@ -7,13 +9,12 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The value for {@code mapreduce.outputcommitter.factory.scheme.listguard}. */
 public final class AtomicCommitterFactory extends PathOutputCommitterFactory {
   /** Spark's Hadoop job ids are not unique, and differ between its driver and its tasks. */
   static final String SPARK_JOB_UUID = "spark.sql.sources.writeJobUUID";
-
-  private static final String SPARK_SQL_CLASS = "org.apache.spark.sql.execution.SQLExecution";
 
   @Override
   public PathOutputCommitter createOutputCommitter(Path outputPath, TaskAttemptContext context)
@@ -26,14 +27,20 @@ public final class AtomicCommitterFactory extends PathOutputCommitterFactory {
       Path outputPath, TaskAttemptContext context, CommitRules existingOutputRules)
       throws IOException {
     Configuration configuration = context.getConfiguration();
-    String sparkJobId = configuration.get(SPARK_JOB_UUID);
+    String sparkJobId = findSparkJobId(outputPath, configuration);
     if (sparkJobId == null) {
       return new MapReduceCommitter(
           outputPath, context, context.getJobID().toString(), existingOutputRules);
     }
-    return configuration.getClassByNameOrNull(SPARK_SQL_CLASS) != null
-            && SparkSqlCommitter.supportsRunningCommand(outputPath)
+    return CommitterDefaults.HAS_SPARK_SQL && SparkSqlCommitter.supportsRunningCommand(outputPath)
         ? new SparkSqlCommitter(outputPath, context, sparkJobId)
         : new MapReduceCommitter(outputPath, context, sparkJobId, existingOutputRules);
+  }
+
+  static @Nullable String findSparkJobId(Path outputPath, Configuration configuration)
+      throws IOException {
+    String driverJobId =
+        SparkJobIds.findJobId(outputPath.getFileSystem(configuration).makeQualified(outputPath));
+    return driverJobId == null ? configuration.get(SPARK_JOB_UUID) : driverJobId;
   }
 }

@@ -1,12 +1,16 @@
 package io.listguard.hadoop.commit;
 
 import io.listguard.client.ListGuardException;
+import io.listguard.hadoop.CommitterDefaults;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.spark.SparkJobIds;
+import io.listguard.hadoop.spark.SparkSqlCommitter;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
@@ -18,8 +22,9 @@ import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
  * The factory of a job that names none. It keeps the stock committer for a job that configures that
  * committer, or that the atomic one might fail.
  *
- * <p>Invariant: the choice depends only on the job's configuration and token, so the driver and the
- * tasks agree.
+ * <p>Spark's tasks follow their driver. Other tasks decide from the job's configuration and token,
+ * as their driver does. A job whose tasks still disagree with its driver fails rather than omit
+ * their files.
  */
 public final class DefaultCommitterFactory extends PathOutputCommitterFactory {
   private static final Set<String> DEFAULT_SOURCES =
@@ -34,10 +39,26 @@ public final class DefaultCommitterFactory extends PathOutputCommitterFactory {
         configuration.get(MRJobConfig.MAPREDUCE_JOB_DIR) != null
             // The local runner's driver has the configuration from before the submission.
             || context.getJobID().getJtIdentifier().startsWith("local")
-            || configuration.get(AtomicCommitterFactory.SPARK_JOB_UUID) != null;
-    return isMapReduceOrSpark && canReplaceStockCommitter(outputPath, configuration)
+            || AtomicCommitterFactory.findSparkJobId(outputPath, configuration) != null;
+    return isMapReduceOrSpark
+            && canReplaceStockCommitter(outputPath, configuration)
+            && !hasStockSparkDriver(outputPath, configuration)
+            && !(CommitterDefaults.HAS_SPARK_SQL
+                && SparkSqlCommitter.hasCustomLocations(outputPath))
         ? AtomicCommitterFactory.createAtomicCommitter(outputPath, context, CommitRules.UPSERT)
         : createFileOutputCommitter(outputPath, context);
+  }
+
+  private static boolean hasStockSparkDriver(Path outputPath, Configuration configuration)
+      throws IOException {
+    FileSystem fileSystem = outputPath.getFileSystem(configuration);
+    Path output = fileSystem.makeQualified(outputPath);
+    // A driver that runs a job in another thread than it was set up in passes no id.
+    return SparkJobIds.isTaskThread()
+        && SparkJobIds.findJobId(output) == null
+        && !fileSystem.exists(
+            AtomicCommitter.getJobDirectory(
+                output, configuration.get(AtomicCommitterFactory.SPARK_JOB_UUID, "")));
   }
 
   /** Returns false if the user chose a stock algorithm, or cannot write beside the output. */

@@ -1,7 +1,12 @@
 package io.listguard.hadoop.commit;
 
+import io.listguard.client.listing.Listing;
+import io.listguard.hadoop.HadoopErrors;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
+import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
@@ -10,8 +15,6 @@ import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The committer of an {@code OutputFormat}, which has no save mode. A job that requires a new
@@ -21,14 +24,12 @@ import org.slf4j.LoggerFactory;
  * MultipleOutputs} with Parquet does. Its files are committed whichever kind set the task up.
  */
 final class MapReduceCommitter extends AtomicCommitter {
-  private static final Logger LOG = LoggerFactory.getLogger(MapReduceCommitter.class);
   private static final String NEW_OUTPUT_FLAG = "new-output";
   private static final String DATA_FILE_PREFIX = "part-";
 
   private final CommitRules existingOutputRules;
   private final Path stockWorkPath;
   private final Path stockJobPath;
-  private final boolean hasUniqueAttemptIds;
   private volatile boolean taskSetUp;
 
   MapReduceCommitter(
@@ -38,7 +39,6 @@ final class MapReduceCommitter extends AtomicCommitter {
     this.existingOutputRules = existingOutputRules;
     stockWorkPath = FileOutputCommitter.getTaskAttemptPath(context, getOutputPath());
     stockJobPath = FileOutputCommitter.getJobAttemptPath(context, getOutputPath());
-    hasUniqueAttemptIds = jobId.equals(context.getJobID().toString());
   }
 
   @Override
@@ -77,14 +77,23 @@ final class MapReduceCommitter extends AtomicCommitter {
    */
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
+    if (!listOwnPaths(stockJobPath, context).isEmpty()) {
+      throw new IOException(
+          "Tasks of this job used the stock committer in %s, so the job published nothing. Give the driver and the tasks the same settings and token."
+              .formatted(stockJobPath));
+    }
+    deleteStockFiles(context);
     if (!client.exists(getStagingPath(NEW_OUTPUT_FLAG))) {
       return existingOutputRules;
     }
     String output = fileSystem.toClientPath(getOutputPath());
+    if (!isMarkingSuccess(context) && listEntries(getOutputPath()).findAny().isEmpty()) {
+      return CommitRules.of(output, ConflictAction.REPLACE_IF_EMPTY);
+    }
     boolean hasOnlySideFiles =
         isMarkingSuccess(context)
             && client.exists(output)
-            && client.list(output).stream()
+            && listEntries(getOutputPath())
                 .noneMatch(
                     entry -> !entry.isDirectory() && entry.name().startsWith(DATA_FILE_PREFIX));
     Path evidence =
@@ -93,7 +102,7 @@ final class MapReduceCommitter extends AtomicCommitter {
   }
 
   @Override
-  public void setupTask(TaskAttemptContext context) throws IOException {
+  public synchronized void setupTask(TaskAttemptContext context) throws IOException {
     super.setupTask(context);
     taskSetUp = true;
   }
@@ -106,8 +115,8 @@ final class MapReduceCommitter extends AtomicCommitter {
   }
 
   @Override
-  public void commitTask(TaskAttemptContext context) throws IOException {
-    if (hasUniqueAttemptIds && fileSystem.exists(stockWorkPath)) {
+  public synchronized void commitTask(TaskAttemptContext context) throws IOException {
+    if (fileSystem.exists(stockWorkPath)) {
       var stockFiles =
           new Move(
               fileSystem.toClientPath(stockWorkPath), fileSystem.toClientPath(super.getWorkPath()));
@@ -124,22 +133,40 @@ final class MapReduceCommitter extends AtomicCommitter {
   }
 
   private void deleteStockWorkPath() throws IOException {
-    if (hasUniqueAttemptIds) {
-      fileSystem.delete(stockWorkPath, /* recursive= */ true);
-    }
+    fileSystem.delete(stockWorkPath, /* recursive= */ true);
   }
 
   @Override
-  public synchronized void commitJob(JobContext context) throws IOException {
-    super.commitJob(context);
-    try {
-      if (fileSystem.exists(stockWorkPath.getParent())) {
-        deleteIfEmpty(stockWorkPath.getParent());
-        deleteIfEmpty(stockJobPath);
-        deleteIfEmpty(stockJobPath.getParent());
-      }
-    } catch (IOException e) {
-      LOG.warn("The job is committed, but {} was not deleted", stockJobPath, e);
+  protected void deleteStockFiles(JobContext context) throws IOException {
+    Path attemptsPath = stockWorkPath.getParent();
+    if (!fileSystem.exists(attemptsPath)) {
+      return;
     }
+    for (Path directory : List.of(attemptsPath, stockJobPath)) {
+      for (Path path : listOwnPaths(directory, context)) {
+        fileSystem.delete(path, /* recursive= */ true);
+      }
+      deleteIfEmpty(directory);
+    }
+    deleteIfEmpty(stockJobPath.getParent());
+  }
+
+  /** Returns the children of {@code directory} that are named for a task or attempt of this job. */
+  private List<Path> listOwnPaths(Path directory, JobContext context) throws IOException {
+    // Spark SQL's job context has no id.
+    if (context.getJobID() == null) {
+      return List.of();
+    }
+    String jobInfix = context.getJobID().appendTo(new StringBuilder()) + "_";
+    return listEntries(directory)
+        .filter(entry -> entry.name().contains(jobInfix))
+        .map(entry -> new Path(directory, entry.name()))
+        .toList();
+  }
+
+  private Stream<ListingEntry> listEntries(Path directory) throws IOException {
+    String path = fileSystem.toClientPath(directory);
+    return HadoopErrors.awaitIfFound(client.listAsync(path), path).stream()
+        .flatMap(Listing::stream);
   }
 }

@@ -31,7 +31,7 @@ final class MarkedBatch {
           ErrorCode.OVERLOADED,
           ErrorCode.STORE_UNAVAILABLE);
   private static final Set<ErrorCode> CONFLICT_CODES =
-      Set.of(ErrorCode.ALREADY_EXISTS, ErrorCode.NOT_FOUND);
+      Set.of(ErrorCode.ALREADY_EXISTS, ErrorCode.NOT_FOUND, ErrorCode.DIRECTORY_NOT_EMPTY);
 
   interface Planner {
     Batch planBatch() throws IOException;

@@ -1,5 +1,6 @@
 package io.listguard.hadoop.spark;
 
+import io.listguard.hadoop.CommitterDefaults;
 import io.listguard.hadoop.ListGuardFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,11 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   public AtomicCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite) {
     this(jobId, outputPath, dynamicPartitionOverwrite, isListGuardPath(outputPath));
+    if (atomic && outputPath.endsWith(CommitterDefaults.HIVE_STAGING_SUFFIX)) {
+      throw new UnsupportedOperationException(
+          "Cannot commit %s atomically, because Hive moves its files one at a time; create the table with USING, or unset %s"
+              .formatted(outputPath, "spark.sql.sources.commitProtocolClass"));
+    }
   }
 
   AtomicCommitProtocol(

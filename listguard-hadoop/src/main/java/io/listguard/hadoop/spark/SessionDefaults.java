@@ -27,6 +27,15 @@ public final class SessionDefaults implements SparkSessionExtensionsProvider {
     return BoxedUnit.UNIT;
   }
 
+  /** Ignores a session that runs no query in this thread, because its state may be incomplete. */
+  public static void configureRunningQuery() {
+    if (SparkSession.getActiveSession().isDefined()) {
+      WriteCommand.findExecution()
+          .map(WriteCommand::getSession)
+          .ifPresent(SessionDefaults::setDefaults);
+    }
+  }
+
   private static void setDefaults(SparkSession session) {
     SQLConf settings = session.sessionState().conf();
     if (!settings.contains(PROTOCOL_KEY)) {

@@ -2,6 +2,9 @@ package io.listguard.hadoop.spark;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.hadoop.HadoopErrors;
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.hadoop.commit.CommitRules;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
@@ -9,10 +12,12 @@ import io.listguard.hadoop.commit.CommitRules.MergeMode;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -30,12 +35,16 @@ import org.jspecify.annotations.Nullable;
  * of their commits. A job whose mode is unknown fails rather than merge into what another created.
  */
 public final class SparkSqlCommitter extends AtomicCommitter {
+  /** {@code relativePath} starts with a slash. */
+  private record Partition(String relativePath, boolean isCatalogEntry) {}
+
   private final List<Path> deletedPaths;
   private final boolean replacePartitions;
   private final Map<String, ConflictAction> actionsByPath = new HashMap<>();
+  private List<WriteCommand> commands = List.of();
   private @Nullable WriteCommand command;
   private @Nullable CreateDataSourceTableAsSelectCommand tableCreation;
-  private Set<String> initialPartitions = Set.of();
+  private Set<Partition> initialPartitions = Set.of();
 
   /** Creates a committer for Spark's own protocol, which deletes the old files itself. */
   public SparkSqlCommitter(Path outputPath, TaskAttemptContext context, String jobId)
@@ -61,13 +70,18 @@ public final class SparkSqlCommitter extends AtomicCommitter {
    * protocol. That protocol stages the files of custom partition locations inside the output.
    */
   public static boolean supportsRunningCommand(Path outputPath) {
-    List<WriteCommand> commands = WriteCommand.findRunning(outputPath);
-    return !commands.isEmpty() && commands.stream().noneMatch(WriteCommand::hasCustomLocations);
+    return !WriteCommand.findRunning(outputPath).isEmpty() && !hasCustomLocations(outputPath);
+  }
+
+  /** Returns whether this thread runs a command that may change a custom partition location. */
+  public static boolean hasCustomLocations(Path outputPath) {
+    return WriteCommand.findRunning(outputPath).stream().anyMatch(WriteCommand::hasCustomLocations);
   }
 
   @Override
   public void setupJob(JobContext context) throws IOException {
-    List<WriteCommand> commands = WriteCommand.findRunning(getOutputPath());
+    commands = WriteCommand.findRunning(getOutputPath());
+    initialPartitions = listPartitions();
     if (commands.size() == 1) {
       readCommand(commands.get(0));
     } else if (!replacePartitions) {
@@ -99,7 +113,6 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     } else if (mode == SaveMode.Overwrite && !replacePartitions) {
       setAction(target, ConflictAction.REPLACE);
     }
-    initialPartitions = listPartitions(running);
   }
 
   private static boolean requiresEmptyLocation(
@@ -121,9 +134,8 @@ public final class SparkSqlCommitter extends AtomicCommitter {
 
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
-    if (command != null) {
-      checkCatalog(command);
-    }
+    Set<Partition> partitions = listPartitions();
+    checkCatalog(partitions);
     Map<String, ConflictAction> actions = new HashMap<>(actionsByPath);
     for (Path path : deletedPaths) {
       // Spark deletes a location that it found empty. The user did not ask for that.
@@ -132,44 +144,82 @@ public final class SparkSqlCommitter extends AtomicCommitter {
           (unused, action) ->
               action == ConflictAction.REPLACE_IF_EMPTY ? action : ConflictAction.REPLACE);
     }
+    for (var rule : actions.entrySet()) {
+      // A job that has failed or is still running creates the ancestors of its staging directory.
+      if (rule.getValue() == ConflictAction.SKIP && !hasPublishedFile(rule.getKey())) {
+        rule.setValue(ConflictAction.REPLACE_IF_EMPTY);
+      }
+    }
+    if (command != null
+        && command.plan().ifPartitionNotExists()
+        && Sets.difference(partitions, initialPartitions).stream()
+            .anyMatch(Partition::isCatalogEntry)) {
+      actions.put(fileSystem.toClientPath(command.getTargetPath()), ConflictAction.SKIP);
+    }
     return new CommitRules(
         actions, replacePartitions ? MergeMode.REPLACE_PARTITIONS : MergeMode.ADD_FILES);
   }
 
+  private boolean hasPublishedFile(String path) throws IOException {
+    return HadoopErrors.awaitIfFound(client.listAsync(path, ListOptions.RECURSIVE), path).stream()
+        .flatMap(Listing::stream)
+        .anyMatch(
+            entry ->
+                !entry.isDirectory() && !("/" + entry.name()).contains("/" + PENDING_DIR_NAME));
+  }
+
   /** Refuses a commit after which Spark's update of the catalog would fail or hide rows. */
-  private void checkCatalog(WriteCommand running) throws IOException {
+  private void checkCatalog(Set<Partition> partitions) throws IOException {
     if (tableCreation != null
-        && running.session().catalog().tableExists(tableCreation.table().identifier())) {
+        && command != null
+        && command.session().catalog().tableExists(tableCreation.table().identifier())) {
       throw new FileAlreadyExistsException(
           "The table %s was created while this job ran, so the job published nothing"
               .formatted(tableCreation.table().identifier()));
     }
-    if (initialPartitions.isEmpty()) {
-      return;
-    }
     // Spark adds to the catalog only the partitions that were not there when the job started.
-    Set<String> dropped = Sets.difference(initialPartitions, listPartitions(running));
-    for (String partition : dropped) {
-      if (client.exists(getStagedOutputPath() + partition)) {
+    Set<Partition> dropped = Sets.difference(initialPartitions, partitions);
+    for (Partition partition : dropped) {
+      if (client.exists(getStagedOutputPath() + partition.relativePath())) {
         throw new IOException(
             "The partition %s%s was dropped while this job ran, so the job published nothing. Run it again."
-                .formatted(getOutputPath(), partition));
+                .formatted(getOutputPath(), partition.relativePath()));
       }
     }
   }
 
-  /** Returns the relative paths of the directories that the command's catalog partitions have. */
-  private Set<String> listPartitions(WriteCommand running) throws IOException {
+  /** Covers every command of a multi-insert, because Spark does not tell which one is running. */
+  private Set<Partition> listPartitions() throws IOException {
+    Set<Partition> partitions = new HashSet<>();
+    for (WriteCommand candidate : commands) {
+      partitions.addAll(listPartitions(candidate));
+    }
+    return partitions;
+  }
+
+  /**
+   * Returns the command's partitions that have a directory, and those in the catalog. A job drops
+   * the directory first, and an empty partition may have none.
+   */
+  private Set<Partition> listPartitions(WriteCommand running) throws IOException {
     if (!running.hasCatalogPartitions()) {
       return Set.of();
     }
-    String outputPath = fileSystem.toClientPath(getOutputPath());
     String pattern =
         fileSystem.toClientPath(running.getTargetPath()).replaceAll("[\\\\{}\\[\\]*?]", "\\\\$0")
             + "/*=*".repeat(running.getDynamicPartitionCount());
     FileStatus[] matches = fileSystem.globStatus(new Path(pattern));
-    return Arrays.stream(Objects.requireNonNullElse(matches, new FileStatus[0]))
-        .map(match -> fileSystem.toClientPath(match.getPath()).substring(outputPath.length()))
+    return Stream.concat(
+            Arrays.stream(Objects.requireNonNullElse(matches, new FileStatus[0]))
+                .map(match -> createPartition(match.getPath(), /* isCatalogEntry= */ false)),
+            running
+                .listPartitionPaths()
+                .map(path -> createPartition(path, /* isCatalogEntry= */ true)))
         .collect(ImmutableSet.toImmutableSet());
+  }
+
+  private Partition createPartition(Path path, boolean isCatalogEntry) {
+    int outputLength = fileSystem.toClientPath(getOutputPath()).length();
+    return new Partition(fileSystem.toClientPath(path).substring(outputLength), isCatalogEntry);
   }
 }

@@ -31,16 +31,25 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
 
   /** Returns several commands for a multi-insert, and none for a writer of another kind. */
   static List<WriteCommand> findRunning(Path output) {
-    Long id = getExecutionId(SQLExecution.EXECUTION_ID_KEY());
-    QueryExecution execution = id == null ? null : SQLExecution.getQueryExecution(id);
+    QueryExecution execution = findExecution().orElse(null);
     if (execution == null) {
       return List.of();
     }
-    var session = (SparkSession) ScalaCalls.callMethod(execution, "sparkSession");
+    SparkSession session = getSession(execution);
     return findCommands(execution.analyzed(), InsertIntoHadoopFsRelationCommand.class)
         .filter(plan -> plan.outputPath().equals(output))
         .map(plan -> new WriteCommand(plan, session.sessionState()))
         .toList();
+  }
+
+  /** Returns the query that this thread is running. */
+  static Optional<QueryExecution> findExecution() {
+    return Optional.ofNullable(getExecutionId(SQLExecution.EXECUTION_ID_KEY()))
+        .map(SQLExecution::getQueryExecution);
+  }
+
+  static SparkSession getSession(QueryExecution execution) {
+    return (SparkSession) ScalaCalls.callMethod(execution, "sparkSession");
   }
 
   private static @Nullable Long getExecutionId(String property) {
@@ -120,19 +129,27 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
 
   /** Returns whether a partition that the command may change is not at its default path. */
   boolean hasCustomLocations() {
-    if (!hasCatalogPartitions()) {
-      return false;
-    }
-    CatalogTable table = plan.catalogTable().get();
-    return ScalaCalls.getSequence(
-            CatalogTablePartition.class,
-            session.catalog(),
-            "listPartitions",
-            table.identifier(),
-            Option.apply(plan.staticPartitions()))
-        .stream()
+    return listCatalogPartitions().stream()
         .anyMatch(
             partition ->
                 !new Path(partition.location()).equals(getPartitionPath(partition.spec())));
+  }
+
+  /** Returns the default paths of the catalog partitions that the command may change. */
+  Stream<Path> listPartitionPaths() {
+    return listCatalogPartitions().stream().map(partition -> getPartitionPath(partition.spec()));
+  }
+
+  private List<CatalogTablePartition> listCatalogPartitions() {
+    if (!hasCatalogPartitions()) {
+      return List.of();
+    }
+    CatalogTable table = plan.catalogTable().get();
+    return ScalaCalls.getSequence(
+        CatalogTablePartition.class,
+        session.catalog(),
+        "listPartitions",
+        table.identifier(),
+        Option.apply(plan.staticPartitions()));
   }
 }

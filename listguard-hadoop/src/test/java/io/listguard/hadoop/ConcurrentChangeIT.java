@@ -1,0 +1,135 @@
+package io.listguard.hadoop;
+
+import static io.listguard.hadoop.CommitterJob.listFiles;
+import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.ListGuardClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A Hadoop operation of several requests appears to happen at one instant. */
+class ConcurrentChangeIT {
+  private final String parent = "/" + UUID.randomUUID();
+  private final ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
+  private final ListGuardClient client = fileSystem.getClient();
+
+  @AfterEach
+  void removeInterceptor() {
+    InterceptedFileSystem.interceptor = InterceptedFileSystem.NO_FAULTS;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void renameSucceedsIfItsDestinationIsRenamedAway(int requestNumber) throws IOException {
+    fileSystem.mkdirs(new Path(parent, "new"));
+    fileSystem.mkdirs(new Path(parent, "current"));
+    var requestCount = new AtomicInteger();
+    InterceptedFileSystem.interceptor =
+        (request, send) ->
+            requestCount.incrementAndGet() == requestNumber
+                ? client
+                    .renameAsync(parent + "/current", parent + "/old")
+                    .thenCompose(unused -> send.get())
+                : send.get();
+
+    try (var publisher = new InterceptedFileSystem()) {
+      publisher.initialize(SharedCluster.getUri(), SharedCluster.createConfiguration());
+      assertThat(publisher.rename(new Path(parent, "new"), new Path(parent, "current"))).isTrue();
+    }
+  }
+
+  @Test
+  void defaultBulkDeleteCoversAnObjectThatTheStoreDoesNotListYet() throws IOException {
+    Set<String> coveredPaths = ConcurrentHashMap.newKeySet();
+    InterceptedFileSystem.interceptor =
+        (request, send) -> {
+          coveredPaths.add(request.getOverlay().getDeleteUnlisted().getPath());
+          return send.get();
+        };
+
+    try (var deleter = new InterceptedFileSystem()) {
+      deleter.initialize(SharedCluster.getUri(), SharedCluster.createConfiguration());
+      assertThat(deleter.createBulkDelete(new Path("/")).bulkDelete(List.of(new Path(parent))))
+          .isEmpty();
+    }
+
+    assertThat(coveredPaths).contains(parent);
+  }
+
+  @Test
+  void fileContextListsFilesFromOneSnapshot() throws IOException {
+    for (String name : List.of("file", "incoming/job/part-0", "incoming/job/part-1")) {
+      touch(fileSystem, new Path(parent, name));
+    }
+    fileSystem.mkdirs(new Path(parent, "published"));
+    FileContext.Util util =
+        FileContext.getFileContext(SharedCluster.getUri(), SharedCluster.createConfiguration())
+            .util();
+
+    RemoteIterator<LocatedFileStatus> files = util.listFiles(new Path(parent), true);
+    List<LocatedFileStatus> statuses = new ArrayList<>(List.of(files.next(), files.next()));
+    client.rename(parent + "/incoming/job", parent + "/published/job");
+    statuses.addAll(RemoteIterators.toList(files));
+
+    assertThat(statuses)
+        .extracting(status -> status.getPath().getName())
+        .containsExactly("file", "part-0", "part-1");
+    assertThat(RemoteIterators.toList(util.listFiles(new Path(parent), false)))
+        .extracting(status -> status.getPath().getName())
+        .containsExactly("file");
+  }
+
+  @Test
+  void stockCommitterOfVersion1PublishesAllTasksAtOneInstant() throws IOException {
+    var job = new CommitterJob(parent, 1);
+    job.configuration.set(
+        CommitterDefaults.FACTORY_KEY, FileOutputCommitterFactory.class.getName());
+    job.configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+    job.configuration.set("fs.listguard.impl", InterceptedFileSystem.class.getName());
+    job.configuration.setBoolean("fs.listguard.impl.disable.cache", true);
+    touch(fileSystem, new Path(parent, "part-0"));
+    job.setupJob();
+    for (int task = 0; task < 3; task++) {
+      job.runTask(task, "part-" + task, "day=1/part-" + task);
+    }
+    Set<Long> fileCounts = ConcurrentHashMap.newKeySet();
+    InterceptedFileSystem.interceptor =
+        (request, send) ->
+            client
+                .listAsync(parent)
+                .thenApply(
+                    entries -> entries.stream().filter(entry -> !entry.isDirectory()).count())
+                .thenAccept(fileCounts::add)
+                .thenCompose(unused -> send.get());
+
+    job.commitJob();
+
+    assertThat(fileCounts).containsOnly(1L, 3L);
+    assertThat(listFiles(parent))
+        .containsExactly(
+            "_SUCCESS",
+            "day=1/part-0",
+            "day=1/part-1",
+            "day=1/part-2",
+            "part-0",
+            "part-1",
+            "part-2");
+  }
+}
