@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,5 +118,16 @@ class MinioListingTest {
     fixture.bucket.deleteObject("d");
     fixture.world.runFor(LAG.multipliedBy(5));
     fixture.assertConvergesTo(Map.of("d/f", "content"));
+  }
+
+  /** The object stands for the old versions of a deleted file, which have the same effect. */
+  @Test
+  @KnownIssue(id = "K25", failure = "the problems that stop convergence")
+  void fileUnderAnObjectThatStaysConverges() {
+    ReconcilerFixture fixture = startCluster();
+    fixture.createDirectory("/d");
+    fixture.bucket.putObject("d", "direct");
+    fixture.putFile("/d/f", "content");
+    assertThat(fixture.awaitIdle("/d")).as("the problems that stop convergence").isEmpty();
   }
 }

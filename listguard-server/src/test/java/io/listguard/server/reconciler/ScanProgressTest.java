@@ -83,4 +83,16 @@ class ScanProgressTest {
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(300));
     assertThat(fixture.cluster.countRows(Table.RETAINED_TOMBSTONE)).isEqualTo(1);
   }
+
+  /** MinIO rejects every request for a key with a name of more than 255 bytes. */
+  @Test
+  void keyThatTheStoreRejectsStopsNoLaterCopyOfASibling() {
+    ReconcilerFixture fixture = startCluster(List.of("d/kept"));
+    fixture.putFile("/d/rejected", "");
+    fixture.isRejected = (methodName, argument) -> argument.equals("d/rejected");
+    fixture.world.runFor(Duration.ofMinutes(5));
+    fixture.putFile("/d/later", "content");
+    assertThat(fixture.awaitIdle("/d")).singleElement().asString().contains("'d/rejected'");
+    assertThat(fixture.explainPath("/d/later").getObjectKey()).isEqualTo("d/later");
+  }
 }

@@ -73,4 +73,26 @@ class StoreLimitsTest {
     fixture.assertConvergesTo(Map.of("d/f", "old", "d/new", "content"));
     assertThat(fixture.getLagViolationCount()).as("the lag violations").isZero();
   }
+
+  @Test
+  @KnownIssue(id = "K9", failure = "the content of the newer file")
+  void deleteThatIsAppliedAfterTheLongestRequestSparesANewerFile() {
+    bucket.setCallListener(
+        (method, arguments) ->
+            bucket
+                .getControl()
+                .configure(
+                    Map.of(
+                        SimulatorSettings.LATE_REQUEST_DELAY.key(),
+                        "10m",
+                        SimulatorSettings.LATE_REQUEST_RATE.key(),
+                        method.getName().equals("deleteObject") ? "1" : "0")));
+    fixture.world.runFor(LAG.multipliedBy(3));
+    fixture.deletePath("/d/f");
+    bucket.setCallListener((method, arguments) -> {});
+    bucket.setFaulty(false);
+    fixture.putFile("/d/f", "newer");
+    fixture.world.runFor(Duration.ofMinutes(11));
+    assertThat(fixture.readFile("/d/f")).as("the content of the newer file").isEqualTo("newer");
+  }
 }

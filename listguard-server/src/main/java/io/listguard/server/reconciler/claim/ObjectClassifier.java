@@ -43,9 +43,12 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
   private CompletableFuture<Boolean> isUnlistedCopy(SettledClaim settled) {
     Claim claim = settled.claim();
     return claim.hasWrite() && claim.getAttemptCount() >= MAX_UNLISTED_ATTEMPTS
-        ? probe
-            .findHead(settled.key())
-            .thenApply(head -> head.isPresent() && ObjectWriter.hasStamp(head.get(), claim))
+        ? ObjectStoreException.recover(
+            probe
+                .findHead(settled.key())
+                .thenApply(head -> head.isPresent() && ObjectWriter.hasStamp(head.get(), claim)),
+            ObjectStoreException.Kind.REJECTED,
+            rejection -> completedFuture(false))
         : completedFuture(false);
   }
 
