@@ -1,8 +1,9 @@
 # `backup` succeeded on a cluster that awaited its restore
 
-**ID:** operator 6. **Found by** an independent tester (a model).
+**IDs:** operator 6, tools 4. **Found by** an independent tester (a model).
 
 **Symptom.** The runbook's timer saved 0 entries between the start of a new cluster and its restore. Restoring that latest backup listed a deleted file.
+A replaced cluster also wrote backups, whose restore moved its successor's files to lost+found.
 
 **Cause.** The ownership check is in `IndexServices`, and backup requests are answered in front of it. So are `protect`, `unprotect`, the list of
 protected paths and the watch of a path.

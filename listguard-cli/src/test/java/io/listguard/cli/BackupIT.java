@@ -57,7 +57,6 @@ class BackupIT {
     try (LocalCluster old =
             describeCluster("old").setStoreNodeCount(1).set("cluster.partitions", "3").start();
         var client = ListGuardClient.builder().environment(old.getEnvironment()).build()) {
-      runCommand(old, "token", "revoke", "gateway");
       String token = runCommand(old, "token", "create", "reader", "--read", "/").strip();
       CompletableFuture<Void> load =
           Futures.repeatWhile(() -> runJob(client).thenApply(unused -> true));
@@ -72,7 +71,18 @@ class BackupIT {
       int laterJob = (finishedJobCount.get() / 4 + 3) * 4;
       awaitCopy(client, laterJob);
       assertThat(load).isNotDone();
-      String laterToken = runCommand(old, "token", "create", "later", "--admin", "/").strip();
+      runCommand(old, "token", "revoke", "gateway");
+      String laterToken =
+          runCommand(
+                  old,
+                  "token",
+                  "create",
+                  "later",
+                  "--admin",
+                  "/",
+                  "--config",
+                  old.getDirectory().resolve("index-0/index-0.properties").toString())
+              .strip();
       for (ClusterProcess node : old.getProcesses(ProcessRole.INDEX)) {
         node.kill();
       }

@@ -197,7 +197,9 @@ public final class IndexNode {
 
   private void start() throws IOException {
     Index index = services.getTransactions().getIndex();
-    var tokens = new TokenRegistry(index, signer);
+    var tokens =
+        new TokenRegistry(
+            index, signer, services.getReconciler().getBackupSupport().getRevocations());
     var hotDirectories = new HotDirectories(scheduler);
     var monitor =
         new NodeMonitor(

@@ -16,6 +16,7 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.ownership.RevocationObjects;
 import io.listguard.server.rpc.Rights;
 import io.listguard.server.rpc.TokenSigner;
 import java.time.Duration;
@@ -49,14 +50,16 @@ public final class TokenRegistry {
 
   private final Index index;
   private final TokenSigner signer;
+  private final RevocationObjects revocations;
   private volatile @Nullable ImmutableSet<String> revokedIds;
 
   // Concurrent reads can leave an older list here, so a token that it lacks causes another read.
   private volatile ImmutableSet<String> listedIds = ImmutableSet.of();
 
-  public TokenRegistry(Index index, TokenSigner signer) {
+  public TokenRegistry(Index index, TokenSigner signer, RevocationObjects revocations) {
     this.index = index;
     this.signer = signer;
+    this.revocations = revocations;
   }
 
   boolean isLoaded() {
@@ -159,6 +162,13 @@ public final class TokenRegistry {
   }
 
   CompletableFuture<TokenList> revokeToken(String id) {
+    return commitRevocation(id)
+        .thenCompose(
+            tokens ->
+                revocations.putRevocation(signer.getFingerprint(), id).thenApply(unused -> tokens));
+  }
+
+  private CompletableFuture<TokenList> commitRevocation(String id) {
     return updateTokens(
         tokens -> {
           if (tokens.getRevokedIdsList().contains(id)) {
@@ -196,9 +206,20 @@ public final class TokenRegistry {
     if (!backup.getSecretFingerprint().equals(signer.getFingerprint())) {
       return readTokens();
     }
+    return mergeTokens(backup.getList());
+  }
+
+  /** Adds the revocations that clusters with the same secret have recorded in the bucket. */
+  public CompletableFuture<TokenList> importRevocations() {
+    return revocations
+        .listRevokedIds(signer.getFingerprint())
+        .thenCompose(ids -> mergeTokens(TokenList.newBuilder().addAllRevokedIds(ids).build()));
+  }
+
+  private CompletableFuture<TokenList> mergeTokens(TokenList added) {
     return updateTokens(
         tokens -> {
-          TokenList both = tokens.mergeFrom(backup.getList()).build();
+          TokenList both = tokens.mergeFrom(added).build();
           var revoked = ImmutableSet.copyOf(both.getRevokedIdsList());
           tokens.clear().addAllRevokedIds(revoked);
           both.getActiveList().stream()

@@ -13,9 +13,11 @@ import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.BackupTokens;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Response;
+import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
@@ -37,6 +39,9 @@ public final class BackupService {
   private static final int PAGE_SIZE = 2048;
   private static final Duration PIN_DURATION = Duration.ofMinutes(5);
   private static final Duration PIN_RENEWAL_INTERVAL = Duration.ofSeconds(20);
+
+  /** An earlier command neither saves nor restores the rows that keep deleted files hidden. */
+  private static final int MIN_WIRE_VERSION = 3;
 
   private record Pin(long timestamp, long renewalTimestamp) {}
 
@@ -66,14 +71,24 @@ public final class BackupService {
   public RequestHandler createHandler(RequestHandler next) {
     return (principal, request) ->
         request.message().hasBackup()
-            ? handleRequest(request.message().getBackup())
+            ? handleRequest(request.message().getBackup(), principal.getWireVersion())
                 .thenApply(result -> RpcMessage.of(Response.newBuilder().setBackup(result).build()))
             : next.handle(principal, request);
   }
 
-  public CompletableFuture<BackupResponse> handleRequest(BackupRequest request) {
+  public CompletableFuture<BackupResponse> handleRequest(BackupRequest request, int wireVersion) {
+    if (wireVersion < MIN_WIRE_VERSION) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A backup or restore needs wire version %d, but the command has %d. Upgrade the command"
+              .formatted(MIN_WIRE_VERSION, wireVersion));
+    }
+
     return Futures.recover(
-        runOperation(request).thenApply(BackupResponse.Builder::build),
+        reconciler
+            .requireLatestAttempt(request.getAttemptTimestamp())
+            .thenCompose(unused -> runOperation(request))
+            .thenApply(BackupResponse.Builder::build),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(StoreView.toRequestException(failure)));
   }
@@ -84,7 +99,9 @@ public final class BackupService {
       case BEGIN_BACKUP -> createHeader().thenApply(response::setHeader);
       case READ_PAGE -> readPage(request.getReadPage()).thenApply(response::setPage);
       case BEGIN_RESTORE ->
-          reconciler.beginRestore(request.getBeginRestore()).thenApply(response::setTakeover);
+          reconciler
+              .beginRestore(request.getBeginRestore(), request.getBackupIncarnation())
+              .thenApply(response::setTakeover);
       case RESTORE_TOKENS ->
           reconciler
               .requireUnfinishedRestore()
@@ -96,14 +113,22 @@ public final class BackupService {
               .thenCompose(
                   unused -> protectedPaths.restorePaths(request.getRestoreProtectedPaths()))
               .thenApply(unused -> response);
+      case ERASE_PAGE -> reconciler.erasePage().thenApply(response::setErased);
       case WRITE_PAGE ->
           reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);
       case RESTORE_ROWS ->
           reconciler.writeRows(request.getRestoreRows()).thenApply(unused -> response);
-      case FINISH_RESTORE -> reconciler.finishRestore().thenApply(unused -> response);
+      case FINISH_RESTORE ->
+          reconciler
+              .finishRestore(() -> importTokens(request.getFinalTokens()))
+              .thenApply(unused -> response);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
     };
+  }
+
+  private CompletableFuture<TokenList> importTokens(BackupTokens backup) {
+    return tokens.importTokens(backup).thenCompose(unused -> tokens.importRevocations());
   }
 
   private CompletableFuture<BackupHeader> createHeader() {

@@ -1,5 +1,6 @@
 package io.listguard.server.backup;
 
+import com.google.common.io.FileBackedOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
@@ -9,6 +10,8 @@ import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.reconciler.BackupRows;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -30,9 +33,12 @@ import java.util.zip.GZIPOutputStream;
  * <p>Invariant: the backup names every file that is not at its natural key, because the reconciler
  * may move its object anywhere. A merged directory that has left its backing prefix has no entries
  * for such files yet, so its last pages have what its hold adopts.
+ *
+ * <p>Retained tombstones have no history, so they are also read before the timestamp is taken.
  */
 public final class BackupWriter {
   private static final int ENTRIES_PER_PROGRESS_REPORT = 1_000_000;
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** A hold that cannot run, as in a cluster that was replaced, must not prevent a backup. */
@@ -51,7 +57,7 @@ public final class BackupWriter {
       return new Directory(
           childPrefix,
           child.getBackingPrefix(),
-          backed && child.getBackingPrefix().equals(childPrefix),
+          backed && child.getBackingPrefix().equals(childPrefix) && !hasLeftPrefix(child),
           new HashSet<>());
     }
   }
@@ -70,18 +76,38 @@ public final class BackupWriter {
   /** Returns the number of entries. */
   @CanIgnoreReturnValue
   public static long writeBackup(BackupConnection connection, Path file) throws IOException {
+    var earlierPages = new FileBackedOutputStream(MAX_BUFFERED_BYTES);
     try (var output =
         new GZIPOutputStream(Files.newOutputStream(file), BackupReader.BUFFER_BYTES)) {
-      BackupHeader header =
-          connection.sendRequest(BackupRequest.newBuilder().setBeginBackup(true)).getHeader();
+      long earlierTimestamp = beginBackup(connection).getTimestamp();
+      new BackupWriter(connection, earlierPages)
+          .copyRows(
+              BackupPageRequest.newBuilder()
+                  .setTimestamp(earlierTimestamp)
+                  .setCursor(BackupRows.RETAINED_CURSOR)
+                  .build());
+
+      BackupHeader header = beginBackup(connection);
       header.writeDelimitedTo(output);
+      earlierPages.asByteSource().copyTo(output);
       var writer = new BackupWriter(connection, output);
-      writer.writePages(header);
+      writer.writePages(header, earlierTimestamp);
       return writer.entryCount;
+    } finally {
+      earlierPages.reset();
     }
   }
 
-  private void writePages(BackupHeader header) throws IOException {
+  /** Stays true after a rename back, because the first rename's tombstone covers that prefix. */
+  static boolean hasLeftPrefix(DirectoryEntry directory) {
+    return directory.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF;
+  }
+
+  private static BackupHeader beginBackup(BackupConnection connection) throws IOException {
+    return connection.sendRequest(BackupRequest.newBuilder().setBeginBackup(true)).getHeader();
+  }
+
+  private void writePages(BackupHeader header, long earlierScanTimestamp) throws IOException {
     var first = BackupPageRequest.newBuilder().setTimestamp(header.getTimestamp()).build();
     var tasks = new TaskRunner(connection.getExecutor());
     var root = new Directory("", "", /* backed= */ true, Set.of());
@@ -94,7 +120,11 @@ public final class BackupWriter {
       tasks.startTask(task);
     }
     tasks.awaitTasks();
-    copyRows(first.toBuilder().setCursor(RowCursor.getDefaultInstance()).build());
+    copyRows(
+        first.toBuilder()
+            .setCursor(RowCursor.getDefaultInstance())
+            .setEarlierScanTimestamp(earlierScanTimestamp)
+            .build());
   }
 
   private BackupPage readPage(BackupPageRequest request) throws IOException {

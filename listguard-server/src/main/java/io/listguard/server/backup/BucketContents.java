@@ -17,9 +17,12 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.BackupPage;
+import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
@@ -63,6 +66,7 @@ final class BucketContents {
   private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
   private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
   private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
+  private boolean hasRows;
 
   BucketContents(BackupConnection connection, BackupHeader header) {
     this.connection = connection;
@@ -70,8 +74,31 @@ final class BucketContents {
   }
 
   /** Must precede every listing. */
-  void addRetained(RetainedKey retained) {
-    (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
+  void addRows(BackupPage page) {
+    hasRows |= page.hasRows();
+    for (RetainedKey retained : page.getRows().getRetainedKeysList()) {
+      (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
+    }
+  }
+
+  /** Is false for a file that the command of release 0.1.0 wrote, whatever its format version. */
+  boolean hasRows() {
+    return hasRows;
+  }
+
+  /**
+   * Returns whether {@code removal} is that of a directory, and no later prune is at or above it.
+   */
+  boolean followsPrunes(RetainedKey removal) {
+    return removal.getOnlyAtPath()
+        && removal.getPrefix()
+        && (removal.getCreatedTimestamp() == 0
+            ? removal.getEpochSecond() >= header.getStartEpochSecond()
+            : findRetainedPrefixes(removal.getKey())
+                .noneMatch(
+                    prune ->
+                        !prune.getOnlyAtPath()
+                            && prune.getCreatedTimestamp() > removal.getCreatedTimestamp()));
   }
 
   /**
@@ -112,6 +139,23 @@ final class BucketContents {
 
   private static boolean covers(RetainedKey retained, ObjectSummary object) {
     return object.lastModified().getEpochSecond() <= retained.getEpochSecond();
+  }
+
+  /** Writes the retained tombstone that the prune of {@code removal} would have left. */
+  void retainPrefix(String prefix, Removal removal) throws IOException {
+    var request = BackupRequest.newBuilder();
+    request
+        .getRestoreRowsBuilder()
+        .getPageBuilder()
+        .addRetainedKeysBuilder()
+        .setKey(prefix)
+        .setPrefix(true)
+        .setEpochSecond(
+            retainedPrefixes.get(prefix).stream()
+                .mapToLong(RetainedKey::getEpochSecond)
+                .reduce(
+                    Removals.isDated(removal) ? Removals.getSubtreeSecond(removal) : 0, Math::max));
+    connection.sendRequest(request);
   }
 
   /** Returns a tombstone's removal that hides what precedes the backup. */
@@ -263,6 +307,18 @@ final class BucketContents {
     if (unreferenced.containsKey(key)) {
       ownedSeconds.merge(key, second, Math::max);
     }
+  }
+
+  /** Another producer's copy of a file has its stamp, but no ownership row in a later backup. */
+  boolean wasWrittenByCluster(ObjectHead head) throws IOException {
+    String key = head.summary().key();
+    return BackupSupport.isWrittenByListGuard(head)
+        && (!hasRows
+            || key.startsWith(BackupSupport.STAGING_PREFIX)
+            || ownedKeys.contains(key)
+            || ownedSeconds.containsKey(key)
+            || header.containsCutoffsByKey(key)
+            || isWrittenAfterBackup(head.summary()));
   }
 
   /** Returns whether the old cluster would have deleted another producer's {@code object}. */

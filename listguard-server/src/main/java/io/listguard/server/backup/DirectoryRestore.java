@@ -1,12 +1,16 @@
 package io.listguard.server.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
@@ -73,6 +77,13 @@ final class DirectoryRestore {
    */
   private boolean shadowed;
 
+  /**
+   * For a prefix that a merged directory hid in the backup, the removal that covers its older
+   * objects. The old cluster would have merged it again after the prune, so it is restored as
+   * merged.
+   */
+  private @Nullable ByteString coveringRemoval;
+
   DirectoryRestore(
       RestoredDirectory target, Entry entry, BucketContents bucket, Consumer<Difference> report) {
     this.target = target;
@@ -97,18 +108,53 @@ final class DirectoryRestore {
       } else if (entry.hasFile()) {
         files.put(slot.getName(), entry);
       } else {
-        tombstones.put(slot.getName(), slot.getRemoval());
+        // A removal relies on the ownership rows for the objects that it does not cover itself.
+        tombstones.put(slot.getName(), bucket.hasRows() ? slot.getRemoval() : ByteString.EMPTY);
       }
     }
   }
 
   private DirectoryRestore addSubdirectory(String name, Entry entry) {
+    Entry.Builder restoredEntry = entry.toBuilder();
+    if (BackupWriter.hasLeftPrefix(entry.getDirectory())) {
+      restoredEntry.getDirectoryBuilder().clearBackingPrefix();
+    }
+    return addSubdirectory(name, entry, restoredEntry.build());
+  }
+
+  private DirectoryRestore addSubdirectory(String name, Entry entry, Entry restoredEntry) {
     var subdirectory =
-        new DirectoryRestore(target.resolveChild(name, entry), entry, bucket, report);
+        new DirectoryRestore(target.resolveChild(name, restoredEntry), entry, bucket, report);
     subdirectory.shadowed = shadowed;
     subdirectory.backedUp = () -> backedUp.get().resolveChild(name, entry);
     subdirectories.put(name, subdirectory);
     return subdirectory;
+  }
+
+  /** Adds a subdirectory that only the bucket has. */
+  private DirectoryRestore addNewSubdirectory(String name) {
+    if (!keepsTombstones() || files.containsKey(name)) {
+      return addSubdirectory(name, Entry.getDefaultInstance());
+    }
+
+    DirectoryRestore subdirectory =
+        addSubdirectory(
+            name, Entry.getDefaultInstance(), StoreView.toDirectory(target.getPrefix() + name));
+    Removal removal = Rows.parse(Removal.parser(), getRemoval(name));
+    subdirectory.coveringRemoval =
+        (removal.getKind() == Removal.Kind.FILE || Removals.isNonRecursive(removal)
+                ? removal.toBuilder().setKind(Removal.Kind.EMPTIED_PARENT).build()
+                : removal)
+            .toByteString();
+    return subdirectory;
+  }
+
+  private ByteString getRemoval(String name) {
+    return tombstones.getOrDefault(name, requireNonNullElse(coveringRemoval, ByteString.EMPTY));
+  }
+
+  private boolean keepsTombstones() {
+    return staysMerged() || coveringRemoval != null;
   }
 
   Collection<DirectoryRestore> getSubdirectories() {
@@ -180,7 +226,7 @@ final class DirectoryRestore {
       }
       if (level.directoryNames().contains(name)) {
         if (!subdirectories.containsKey(name)) {
-          discovered.add(addSubdirectory(name, Entry.getDefaultInstance()));
+          discovered.add(addNewSubdirectory(name));
         }
         DirectoryRestore subdirectory = requireNonNull(subdirectories.get(name));
         subdirectory.inBucket = true;
@@ -188,9 +234,7 @@ final class DirectoryRestore {
         subdirectory.shadowed |= file != null && (object != null || needsCopy(name, file));
         Optional.ofNullable(level.legacyMarkers().get(name)).ifPresent(subdirectory.markers::add);
       }
-      decideOrDefer(
-          new Candidates(
-              name, files.get(name), tombstones.getOrDefault(name, ByteString.EMPTY), object));
+      decideOrDefer(new Candidates(name, files.get(name), getRemoval(name), object));
     }
     files.clear();
     tombstones.clear();
@@ -308,6 +352,9 @@ final class DirectoryRestore {
       markers.forEach(bucket::addUnreferenced);
       return;
     }
+    if (coveringRemoval != null) {
+      bucket.retainPrefix(target.getPrefix(), Rows.parse(Removal.parser(), coveringRemoval));
+    }
     for (Map.Entry<String, ByteString> tombstone : keptTombstones.entrySet()) {
       ByteString removal = tombstone.getValue();
       target.addTombstone(tombstone.getKey(), removal.isEmpty() ? bucket.createRemoval() : removal);
@@ -316,7 +363,7 @@ final class DirectoryRestore {
     for (ObjectSummary marker : markers) {
       target.adoptMarker(marker);
     }
-    if (target.isBacked() && !mergedInBackup) {
+    if (target.isBacked() && !keepsTombstones()) {
       target.markImported();
     }
   }
@@ -333,7 +380,9 @@ final class DirectoryRestore {
       }
       String objectKey = restored.getFile().getObjectKey();
       bucket.markReferenced(objectKey);
-      if (file == null || !file.getFile().getEtag().equals(restored.getFile().getEtag())) {
+      if (file == null
+          || !file.getFile().getEtag().equals(restored.getFile().getEtag())
+          || file.getModificationTimeMillis() != restored.getModificationTimeMillis()) {
         reportDifference(
             file == null ? Difference.Kind.ADDED : Difference.Kind.REPLACED,
             candidates.name(),
@@ -344,9 +393,9 @@ final class DirectoryRestore {
     }
     if (restored != null) {
       target.addFile(candidates.name(), restored);
-    } else if (staysMerged()) {
+    } else if (keepsTombstones()) {
       keptTombstones.put(candidates.name(), candidates.removal());
-      if (hasPrefix || object != null) {
+      if (staysMerged() && (hasPrefix || object != null)) {
         target.createIfAbsent();
       }
     }

@@ -46,8 +46,8 @@ record FileLocator(BucketContents bucket) {
     if (!later && bucket.isSourceKey(object.key())) {
       return source;
     }
-    // The usual case needs no request: the copy was made, and its source was deleted.
-    if (source == null && hasContent(object, file.getFile())) {
+    // A later object may be an overwrite with the same bytes and other attributes.
+    if (!later && source == null && hasContent(object, file.getFile())) {
       return switchToObject(file, object);
     }
     Optional<ObjectHead> copy = bucket.findHead(object).filter(BackupSupport::isWrittenByListGuard);

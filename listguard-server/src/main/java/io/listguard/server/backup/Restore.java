@@ -2,7 +2,6 @@ package io.listguard.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.listguard.common.Units;
 import io.listguard.objectstore.ObjectHead;
@@ -13,10 +12,12 @@ import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredRows;
+import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.reconciler.BackupSupport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,8 +55,8 @@ public final class Restore {
   private final TaskRunner tasks;
   private final AtomicLong directoryCount = new AtomicLong();
 
-  private Restore(BackupConnection connection, BackupHeader header, Consumer<Difference> report) {
-    this.connection = connection;
+  private Restore(BackupConnection cluster, BackupHeader header, Consumer<Difference> report) {
+    connection = new RestoreAttempt(cluster);
     this.header = header;
     this.report = report;
     bucket = new BucketContents(connection, header);
@@ -90,8 +91,12 @@ public final class Restore {
   private String takeOverBucket(UnfinishedUploads.KeySelector selector) throws IOException {
     String backupId = header.getIncarnation() + "-" + header.getTimestamp();
     Takeover takeover =
-        connection.sendRequest(BackupRequest.newBuilder().setBeginRestore(backupId)).getTakeover();
-    connection.sendRequest(BackupRequest.newBuilder().setRestoreTokens(header.getTokens()));
+        connection
+            .sendRequest(
+                BackupRequest.newBuilder()
+                    .setBeginRestore(backupId)
+                    .setBackupIncarnation(header.getIncarnation()))
+            .getTakeover();
     Duration delay = Duration.ofMillis(takeover.getDelayMillis());
     connection.reportProgress(
         "Took the bucket over. Waiting "
@@ -99,14 +104,25 @@ public final class Restore {
             + " for the last requests of the old cluster");
     connection.sleep(delay);
     List<String> ownerKeys =
-        Lists.transform(bucket.listObjects(BackupSupport.OWNERSHIP_PREFIX), ObjectSummary::key);
+        bucket.listObjects(BackupSupport.OWNERSHIP_PREFIX).stream()
+            .map(ObjectSummary::key)
+            .filter(OwnershipObjects::isOwnershipKey)
+            .toList();
     if (!ownerKeys.equals(List.of(takeover.getOwnershipKey()))) {
       throw new IOException(
           "Expected the ownership object '%s', but found %s. Check that LISTGUARD_BUCKET is the cluster's bucket and that no other restore runs, then try again"
               .formatted(takeover.getOwnershipKey(), ownerKeys));
     }
     new UnfinishedUploads(connection, takeover).endUploads(selector);
+    eraseEarlierAttempts();
     return takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+  }
+
+  private void eraseEarlierAttempts() throws IOException {
+    boolean erased;
+    do {
+      erased = connection.sendRequest(BackupRequest.newBuilder().setErasePage(true)).getErased();
+    } while (erased);
   }
 
   /** Returns those of {@code keys} that are the natural keys of files with another object. */
@@ -141,7 +157,7 @@ public final class Restore {
           if (!keys.isEmpty()) {
             tasks.startTask(
                 () -> {
-                  sendRows(page.getRows());
+                  sendRows(page.getRows(), /* followsPrunes= */ false);
                   return List.of();
                 });
           }
@@ -153,16 +169,29 @@ public final class Restore {
     BackupReader.readFile(
         file,
         page -> {
+          bucket.addRows(page);
           if (page.getRows().getRetainedKeysCount() > 0) {
-            page.getRows().getRetainedKeysList().forEach(bucket::addRetained);
-            sendRows(page.getRows());
+            sendRows(page.getRows(), /* followsPrunes= */ false);
+          }
+        });
+    BackupReader.readFile(
+        file,
+        page -> {
+          List<RetainedKey> keys =
+              page.getRows().getRetainedKeysList().stream().filter(bucket::followsPrunes).toList();
+          if (!keys.isEmpty()) {
+            sendRows(
+                RowPage.newBuilder().addAllRetainedKeys(keys).build(), /* followsPrunes= */ true);
           }
         });
   }
 
-  private void sendRows(RowPage page) throws IOException {
+  private void sendRows(RowPage page, boolean followsPrunes) throws IOException {
     var rows =
-        RestoredRows.newBuilder().setPage(page).setCutoffEpochSecond(header.getCutoffEpochSecond());
+        RestoredRows.newBuilder()
+            .setPage(page)
+            .setFollowsPrunes(followsPrunes)
+            .setCutoffEpochSecond(header.getCutoffEpochSecond());
     connection.sendRequest(BackupRequest.newBuilder().setRestoreRows(rows));
   }
 
@@ -224,7 +253,8 @@ public final class Restore {
       connection.sendRequest(
           BackupRequest.newBuilder().setRestoreProtectedPaths(header.getProtectedPaths()));
     }
-    connection.sendRequest(BackupRequest.newBuilder().setFinishRestore(true));
+    connection.sendRequest(
+        BackupRequest.newBuilder().setFinishRestore(true).setFinalTokens(header.getTokens()));
   }
 
   private void runBottomUp(List<DirectoryRestore> level, Step step) throws IOException {
@@ -250,7 +280,7 @@ public final class Restore {
     if (head == null) {
       return;
     }
-    if (!BackupSupport.isWrittenByListGuard(head) && !bucket.wasOwned(head.summary())) {
+    if (!bucket.wasWrittenByCluster(head) && !bucket.wasOwned(head.summary())) {
       report.accept(new Difference(Difference.Kind.HIDDEN, "/" + key, key));
       return;
     }

@@ -6,11 +6,13 @@ import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Parameters of the reconciler. The settings below describe them. */
@@ -30,7 +32,8 @@ public record ReconcilerConfig(
     int maxImportScans,
     int maxImportEntries,
     long maxSingleCopyBytes,
-    List<NamespacePath> exclusivePaths) {
+    List<NamespacePath> exclusivePaths,
+    String bucketLocation) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
   private static final Duration MIN_REQUEST_WINDOW = Duration.ofSeconds(3);
   private static final Duration MIN_SCAN_INTERVAL = Duration.ofMillis(250);
@@ -159,7 +162,8 @@ public record ReconcilerConfig(
         Math.max(
             ObjectStore.MIN_PART_BYTES,
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),
-        settings.get(EXCLUSIVE_PATHS));
+        settings.get(EXCLUSIVE_PATHS),
+        new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString());
   }
 
   private static NamespacePath parsePath(String text) {

@@ -42,8 +42,9 @@ import org.slf4j.LoggerFactory;
  * its ownership object, showed no other. Of two clusters, the later writer therefore sees the
  * earlier. The result is kept in the index, so a latecomer cannot stop the owner. Only a {@link
  * BucketTakeover} does, by replacing the owner's object with its own. An object that disappears
- * without a replacement is written again. The index records that it will write the object, so an
- * index that was emptied does not mistake its predecessor's object for its own.
+ * without a replacement is written again, but only at one of the {@link BucketLocations}. The index
+ * records that it will write the object, so an index that was emptied does not mistake its
+ * predecessor's object for its own.
  *
  * <p>A node serves clients only while its last verification is valid, and signs no change of the
  * bucket beyond that. A verification lasts no longer than the ownership object says.
@@ -51,7 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class BucketOwnership {
   public static final String PREFIX = OwnershipObjects.PREFIX;
 
-  /** During a restore, its value is the {@link OwnershipTerms} of the previous owner. */
+  /** Holds {@link OwnershipTerms}: the previous owner's, or only the start of a new cluster. */
   static final RowAddress INTENT =
       new RowAddress(ReconcilerKeys.GLOBAL_PARTITION, Table.OWNERSHIP_INTENT.newKey().build());
 
@@ -78,6 +79,7 @@ public final class BucketOwnership {
   private final RowFinder rowFinder;
   private final ReconcilerMonitor monitor;
   private final OwnershipObjects objects;
+  private final BucketLocations locations;
   private final RowAddress confirmation;
   private final OwnershipTerms ownTerms;
   private volatile boolean confirmed;
@@ -102,6 +104,7 @@ public final class BucketOwnership {
     this.rowFinder = rowFinder;
     this.monitor = monitor;
     this.objects = objects;
+    locations = new BucketLocations(config, index, rowFinder);
     ownTerms = objects.getOwnTerms();
     confirmation =
         new RowAddress(
@@ -217,6 +220,7 @@ public final class BucketOwnership {
   private CompletableFuture<Listing> verifyOwnership() {
     return objects
         .listObjects()
+        .thenCompose(objects::omitLatecomers)
         .thenCompose(
             listing ->
                 requireOwnerOrAcquirable(listing)
@@ -240,13 +244,68 @@ public final class BucketOwnership {
               if (confirmationRow == null) {
                 requireAcquirable(listing, rows);
                 settledTerms = new SettledTerms("", Optional.empty());
-              } else if (listing.own().isEmpty()
-                  && (!listing.isEmpty() || confirmationRow.value().equals(REPLACED))) {
-                return recordReplacement(listing, confirmationRow);
-              } else {
-                confirmed = true;
+                return requireNoForeignStagingObject(rows)
+                    .thenCompose(unused -> recordLocation(listing));
               }
-              return completedFuture(null);
+              if (listing.own().isPresent()) {
+                return recordLocation(listing).thenRun(() -> confirmed = true);
+              }
+              return confirmationRow.value().equals(REPLACED)
+                  ? recordReplacement(listing, confirmationRow)
+                  : locations
+                      .readLocations()
+                      .thenCompose(known -> checkMissingObject(listing, confirmationRow, known));
+            });
+  }
+
+  private CompletableFuture<Void> checkMissingObject(
+      Listing listing, StoredRow confirmationRow, List<String> knownLocations) {
+    if (!knownLocations.contains(config.bucketLocation())) {
+      throw listing.isEmpty() ? recordUnknownLocation() : recordOtherOwner(listing);
+    }
+    if (!listing.isEmpty()) {
+      return recordReplacement(listing, confirmationRow);
+    }
+    confirmed = true;
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> recordLocation(Listing listing) {
+    return locations
+        .recordOwnLocation(listing.own().isPresent())
+        .thenAccept(
+            recorded -> {
+              if (!recorded) {
+                throw recordUnknownLocation();
+              }
+            });
+  }
+
+  /** Other nodes may have the right settings, so the code lets a client try those. */
+  private RequestException recordUnknownLocation() {
+    return recordConflict(
+        ErrorCode.UNAVAILABLE,
+        "The settings %s may name another bucket than this cluster's, because the ownership object '%s' is not there. Correct them or, if they are right, write an empty object at that key"
+            .formatted(config.bucketLocation(), objects.getOwnKey()));
+  }
+
+  /** A cluster records a location before it serves, so the locations are read after the listing. */
+  private CompletableFuture<Void> requireNoForeignStagingObject(Map<RowAddress, StoredRow> rows) {
+    if (rows.containsKey(INTENT)) {
+      return completedFuture(null);
+    }
+    return objects
+        .hasStagingObject()
+        .thenCompose(
+            found ->
+                found ? locations.readLocations().thenApply(List::isEmpty) : completedFuture(false))
+        .thenAccept(
+            foreign -> {
+              if (foreign) {
+                throw recordConflict(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "Another ListGuard cluster has staging objects in this bucket. If that cluster is gone for good, run `listguard restore` or `listguard recover`");
+              }
             });
   }
 
@@ -373,14 +432,38 @@ public final class BucketOwnership {
 
   private CompletableFuture<Void> acquireOwnership(Listing listing) {
     return readRows()
+        .thenCompose(rows -> recordIntent(rows.get(INTENT), listing))
         .thenCompose(
-            rows -> rows.containsKey(INTENT) ? completedFuture(0L) : beginInsert(INTENT).commit())
-        .thenCompose(unused -> objects.putOwnObject(ownTerms, listing))
+            intent ->
+                // A new cluster's precedence rests on the date of its object.
+                intent.getStartEpochSecond() != 0 && listing.own().isPresent()
+                    ? completedFuture("")
+                    : objects.putOwnObject(
+                        ownTerms.toBuilder()
+                            .addAllPredecessors(intent.getPredecessorsList())
+                            .setStartEpochSecond(intent.getStartEpochSecond())
+                            .build(),
+                        listing))
         .thenCompose(unused -> scheduler.sleep(getListingDelay()))
         .thenCompose(unused -> objects.listObjects())
+        .thenCompose(objects::omitLatecomers)
         .thenAccept(this::requireNoOtherOwner)
         .thenCompose(unused -> beginInsert(confirmation).commit())
         .thenRun(() -> confirmed = true);
+  }
+
+  private CompletableFuture<OwnershipTerms> recordIntent(@Nullable StoredRow row, Listing listing) {
+    if (row != null) {
+      return completedFuture(row.parse(OwnershipTerms.parser()));
+    }
+    var intent =
+        OwnershipTerms.newBuilder()
+            .setStartEpochSecond(listing.startTime().getEpochSecond())
+            .build();
+    Transaction transaction = index.beginBackgroundTransaction();
+    INTENT.requireAbsent(transaction);
+    INTENT.put(transaction, intent);
+    return transaction.commit().thenApply(unused -> intent);
   }
 
   /** A restore inserts the first two rows at once, so they are read in this order. */

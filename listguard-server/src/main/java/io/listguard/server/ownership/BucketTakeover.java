@@ -17,9 +17,12 @@ import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.ownership.OwnershipObjects.Listing;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Replaces the bucket's owner for a restore.
@@ -33,8 +36,11 @@ public record BucketTakeover(
     ObjectStore store,
     BucketOwnership ownership,
     OwnershipObjects objects) {
+  private static final RowAddress ATTEMPT =
+      new RowAddress(RESTORE.partition(), Table.RESTORE.newKey().add("attempt").build());
+
   /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
-  public CompletableFuture<Takeover> beginRestore(String backupId) {
+  public CompletableFuture<Takeover> beginRestore(String backupId, long backupIncarnation) {
     return objects
         .listObjects()
         .thenCompose(
@@ -42,12 +48,51 @@ public record BucketTakeover(
                 ownership
                     .readRows()
                     .thenCompose(
-                        rows -> recordRestore(listing, rows, ByteString.copyFromUtf8(backupId)))
-                    .thenCompose(terms -> replaceOwners(listing, terms)));
+                        rows ->
+                            recordRestore(
+                                listing,
+                                rows,
+                                ByteString.copyFromUtf8(backupId),
+                                backupIncarnation))
+                    .thenCompose(terms -> replaceOwners(listing, terms)))
+        .thenCompose(this::recordAttempt);
+  }
+
+  private CompletableFuture<Takeover> recordAttempt(Takeover takeover) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            now -> {
+              Takeover attempt = takeover.toBuilder().setAttemptTimestamp(now).build();
+              Transaction transaction = index.beginTransaction();
+              ATTEMPT.put(transaction, attempt);
+              return transaction.commit().thenApply(unused -> attempt);
+            });
+  }
+
+  /** A later attempt erases this one's pages, after the delay of its takeover. */
+  public CompletableFuture<Void> requireLatestAttempt(long attemptTimestamp) {
+    if (attemptTimestamp == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return index
+        .takeTimestamp()
+        .thenCompose(now -> index.getRow(ATTEMPT.partition(), ATTEMPT.key(), now))
+        .thenAccept(
+            row -> {
+              if (Rows.parse(Takeover.parser(), row.orElse(null)).getAttemptTimestamp()
+                  != attemptTimestamp) {
+                throw new RequestException(
+                    ErrorCode.PRECONDITION_FAILED, "Another command has resumed this restore");
+              }
+            });
   }
 
   private CompletableFuture<OwnershipTerms> recordRestore(
-      Listing listing, Map<RowAddress, StoredRow> rows, ByteString backupId) {
+      Listing listing,
+      Map<RowAddress, StoredRow> rows,
+      ByteString backupId,
+      long backupIncarnation) {
     ownership.requireIndexNotLost(listing, rows);
     StoredRow unfinished = rows.get(RESTORE);
     if (unfinished == null ? !rows.isEmpty() : !unfinished.value().equals(backupId)) {
@@ -69,6 +114,7 @@ public record BucketTakeover(
         .thenCompose(
             listed -> {
               OwnershipTerms terms = listed.stream().reduce(recorded, OwnershipObjects::mergeTerms);
+              requirePredecessor(terms, backupIncarnation);
               Transaction transaction = index.beginBackgroundTransaction();
               transaction.requireRow(
                   INTENT.partition(), INTENT.key(), intent == null ? null : intent.value());
@@ -80,10 +126,28 @@ public record BucketTakeover(
             });
   }
 
+  /** With another bucket's backup, this bucket's files would count as deleted before it. */
+  private static void requirePredecessor(OwnershipTerms terms, long backupIncarnation) {
+    if (backupIncarnation != 0
+        && terms.getPredecessorsCount() > 0
+        && !terms.getPredecessorsList().contains(backupIncarnation)) {
+      throw new RequestException(
+          ErrorCode.PRECONDITION_FAILED,
+          "The backup is of a cluster that is not known to have guarded this bucket. Use this bucket's backup or, if that cluster did guard it, write an empty object at '%s'"
+              .formatted(OwnershipObjects.formatKey(backupIncarnation)));
+    }
+  }
+
   /** A listing can still show an object that an earlier attempt deleted. */
   private CompletableFuture<OwnershipTerms> readTerms(ObjectSummary owner) {
     return Futures.recover(
-        objects.readTerms(owner).thenApply(terms -> terms.orElseGet(objects::getUnrecordedTerms)),
+        objects
+            .readTerms(owner)
+            .thenApply(
+                terms ->
+                    terms.orElseGet(objects::getUnrecordedTerms).toBuilder()
+                        .addPredecessors(OwnershipObjects.parseIncarnation(owner.key()))
+                        .build()),
         ObjectStoreException.class,
         failure ->
             CompletableFuture.failedFuture(
@@ -124,10 +188,23 @@ public record BucketTakeover(
             });
   }
 
-  /** The cluster then acquires the ownership as a new one does. */
-  public CompletableFuture<Long> finishRestore() {
+  /**
+   * Runs {@code lastStep} unless the restore has finished. The cluster then acquires the ownership
+   * as a new one does.
+   */
+  public CompletableFuture<Void> finishRestore(Supplier<CompletableFuture<?>> lastStep) {
+    return ownership
+        .readRows()
+        .thenCompose(
+            rows ->
+                rows.containsKey(RESTORE)
+                    ? lastStep.get().thenCompose(unused -> deleteRestoreRow())
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> deleteRestoreRow() {
     Transaction transaction = index.beginTransaction();
     RESTORE.delete(transaction);
-    return transaction.commit();
+    return transaction.commit().thenRun(() -> {});
   }
 }

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.TextFormat;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -13,13 +16,17 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.StagingKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Lists, reads and writes the ownership objects, each of which holds the terms of its cluster. */
 public record OwnershipObjects(
@@ -27,6 +34,13 @@ public record OwnershipObjects(
   static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
 
   private static final int MAX_OBJECT_BYTES = 4096;
+  private static final int MAX_PREDECESSORS = 64;
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(Pattern.quote(PREFIX) + "[0-9a-f]{1,16}");
+
+  /** The user metadata with a store time that precedes every write of a new cluster's object. */
+  private static final String START_METADATA_NAME = "listguard-start";
+
   private static final long MAX_TERM_MILLIS = Duration.ofDays(36_500).toMillis();
 
   // What a cluster that records no terms uses: its default grace, and how it sizes a deadline.
@@ -50,6 +64,14 @@ public record OwnershipObjects(
 
   public static String formatKey(long incarnation) {
     return PREFIX + Long.toHexString(incarnation);
+  }
+
+  public static boolean isOwnershipKey(String key) {
+    return KEY_PATTERN.matcher(key).matches();
+  }
+
+  static long parseIncarnation(String key) {
+    return Long.parseUnsignedLong(key.substring(PREFIX.length()), 16);
   }
 
   Duration getCheckInterval() {
@@ -92,7 +114,13 @@ public record OwnershipObjects(
 
   /** Returns the shortest terms that cover both. */
   static OwnershipTerms mergeTerms(OwnershipTerms first, OwnershipTerms second) {
+    List<Long> predecessors =
+        Stream.concat(first.getPredecessorsList().stream(), second.getPredecessorsList().stream())
+            .distinct()
+            .toList();
     return OwnershipTerms.newBuilder()
+        .addAllPredecessors(
+            Iterables.skip(predecessors, Math.max(0, predecessors.size() - MAX_PREDECESSORS)))
         .setLifetimeMillis(Math.max(first.getLifetimeMillis(), second.getLifetimeMillis()))
         .setMarginMillis(Math.max(first.getMarginMillis(), second.getMarginMillis()))
         .setUnboundedCompletions(
@@ -124,7 +152,9 @@ public record OwnershipObjects(
                     .listObjects(
                         PREFIX,
                         page -> {
-                          objects.addAll(page);
+                          page.stream()
+                              .filter(object -> isOwnershipKey(object.key()))
+                              .forEach(objects::add);
                           return completedFuture(true);
                         })
                     .thenApply(
@@ -134,6 +164,40 @@ public record OwnershipObjects(
                                 objects.stream().filter(object -> !isOwn(object)).toList(),
                                 startNanos,
                                 startTime)));
+  }
+
+  /**
+   * Omits the new clusters that started after this one's object was written. Each of them will list
+   * that object before it could confirm its ownership, and cannot omit it in turn.
+   */
+  CompletableFuture<Listing> omitLatecomers(Listing listing) {
+    if (listing.own().isEmpty()) {
+      return completedFuture(listing);
+    }
+    long ownSecond =
+        listing.own().get().lastModified().plus(config.clockMargin()).getEpochSecond() + 1;
+    return Futures.filterAll(
+            listing.others(),
+            other -> readStartSecond(other).thenApply(second -> second <= ownSecond))
+        .thenApply(
+            others ->
+                new Listing(listing.own(), others, listing.startNanos(), listing.startTime()));
+  }
+
+  /** Returns 0 if {@code object} has none, as that of a takeover. */
+  private CompletableFuture<Long> readStartSecond(ObjectSummary object) {
+    return probe
+        .findHead(object.key())
+        .thenApply(
+            found ->
+                found
+                    .map(head -> head.metadata().userMetadata().get(START_METADATA_NAME))
+                    .map(Longs::tryParse)
+                    .orElse(0L));
+  }
+
+  CompletableFuture<Boolean> hasStagingObject() {
+    return probe.hasObject(StagingKeys.PREFIX);
   }
 
   private boolean isOwn(ObjectSummary object) {
@@ -156,10 +220,14 @@ public record OwnershipObjects(
    * node from undoing a later takeover.
    */
   CompletableFuture<String> putOwnObject(OwnershipTerms terms, Listing listing) {
+    Map<String, String> userMetadata =
+        terms.getStartEpochSecond() == 0
+            ? Map.of()
+            : Map.of(START_METADATA_NAME, String.valueOf(terms.getStartEpochSecond()));
     return store.putObject(
         getOwnKey(),
-        UTF_8.encode(TextFormat.printer().printToString(terms)),
-        ObjectMetadata.EMPTY,
+        UTF_8.encode(TextFormat.printer().printToString(terms.toBuilder().clearStartEpochSecond())),
+        new ObjectMetadata(ObjectMetadata.EMPTY.contentType(), userMetadata),
         listing.startTime().plus(config.getRequestWindow().multipliedBy(2)));
   }
 }

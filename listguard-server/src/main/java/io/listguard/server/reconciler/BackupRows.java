@@ -50,6 +50,12 @@ public final class BackupRows {
   private static final List<Table> TABLES =
       List.of(Table.RELEASED_OBJECT, Table.CLAIM, Table.OWNED_OBJECT, Table.RETAINED_TOMBSTONE);
 
+  public static final RowCursor RETAINED_CURSOR =
+      RowCursor.newBuilder().setTableIndex(TABLES.indexOf(Table.RETAINED_TOMBSTONE)).build();
+
+  /** Far above the time from the timestamp in a row to the commit of its transaction. */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMinutes(10);
+
   private final ReconcilerConfig config;
   private final Index index;
   private final ObjectStore store;
@@ -118,6 +124,10 @@ public final class BackupRows {
         .thenApply(rows -> rows.stream().map(row -> Rows.getText(row.address().key(), 1)).toList());
   }
 
+  CompletableFuture<Boolean> eraseRestoredPage() {
+    return new RestoreEraser(index, rowFinder).erasePage();
+  }
+
   public CompletableFuture<Boolean> isPrefixLocked(String prefix) {
     return rowFinder.isPrefixLocked(prefix);
   }
@@ -178,7 +188,9 @@ public final class BackupRows {
     int rowCount = 0;
     for (int byteCount = 0; rowCount < rows.size() && byteCount < MAX_PAGE_BYTES; rowCount++) {
       StoredRow row = rows.get(rowCount);
-      addRow(contents, row);
+      if (!isCoveredByEarlierScan(request, row)) {
+        addRow(contents, row);
+      }
       byteCount += row.address().key().size() + row.value().size();
     }
     var next = RowCursor.newBuilder().setTableIndex(cursor.getTableIndex());
@@ -196,17 +208,34 @@ public final class BackupRows {
     return page.build();
   }
 
-  /** Writes the rows of {@code keys}, whose retention starts again. */
-  CompletableFuture<Void> restoreRetained(List<RetainedKey> keys) {
-    if (keys.isEmpty()) {
-      return completedFuture(null);
+  /** A later row would hide the old name of a file whose new name the backup does not have. */
+  private static boolean isCoveredByEarlierScan(BackupPageRequest request, StoredRow row) {
+    if (request.getEarlierScanTimestamp() == 0
+        || !Table.RETAINED_TOMBSTONE.contains(row.address().key())) {
+      return false;
     }
+    RetainedTombstone tombstone = RetainedTombstones.parse(row);
+    long timestamp = tombstone.getCreatedTimestamp();
+    return timestamp < request.getEarlierScanTimestamp() - MAX_COMMIT_DELAY.toNanos()
+        || (timestamp > request.getTimestamp() && !tombstone.getVerified());
+  }
+
+  /** Writes the rows of {@code keys}, whose retention starts again. */
+  CompletableFuture<Void> restoreRetained(List<RetainedKey> keys, boolean followsPrunes) {
+    return keys.isEmpty()
+        ? completedFuture(null)
+        : index.takeTimestamp().thenCompose(now -> commitRetained(keys, followsPrunes, now));
+  }
+
+  private CompletableFuture<Void> commitRetained(
+      List<RetainedKey> keys, boolean followsPrunes, long now) {
     Transaction transaction = index.beginTransaction();
-    long now = index.getLatestTimestamp();
     for (RetainedKey retained : keys) {
-      // A backup has no order of its rows, so each removal counts as older than any prune above it.
+      // The removal of a directory hides objects only if it is older than a prune above it.
       long createdTimestamp =
-          retained.getOnlyAtPath() ? Math.max(1, now - MAX_ROW_RESTORE_TIME.toNanos()) : now;
+          retained.getOnlyAtPath() && !followsPrunes
+              ? Math.max(1, now - MAX_ROW_RESTORE_TIME.toNanos())
+              : now;
       RowAddress address =
           retained.getOnlyAtPath()
               ? rowKeys.locateRetainedAtPath(retained.getKey())
@@ -266,6 +295,7 @@ public final class BackupRows {
           .setPrefix(ReconcilerKeys.isRetainedPrefix(row))
           .setEpochSecond(tombstone.getEpochSecond())
           .setVerified(tombstone.getVerified())
+          .setCreatedTimestamp(tombstone.getCreatedTimestamp())
           .setOnlyAtPath(tombstone.getOnlyAtPath());
     } else {
       // An ownership row spells its key as a retained tombstone does.

@@ -32,10 +32,12 @@ import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.ownership.BucketTakeover;
+import io.listguard.server.ownership.RevocationObjects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The steps of a backup and of a restore that depend on the reconciler's rows. */
 public final class BackupSupport {
@@ -74,22 +76,40 @@ public final class BackupSupport {
     return backupRows;
   }
 
-  public CompletableFuture<Takeover> beginRestore(String backupId) {
-    return takeover.beginRestore(backupId);
+  public RevocationObjects getRevocations() {
+    return new RevocationObjects(
+        takeover.store(), takeover.objects().probe(), takeover.ownership());
+  }
+
+  public CompletableFuture<Takeover> beginRestore(String backupId, long backupIncarnation) {
+    return takeover.beginRestore(backupId, backupIncarnation);
+  }
+
+  public CompletableFuture<Void> requireLatestAttempt(long attemptTimestamp) {
+    return takeover.requireLatestAttempt(attemptTimestamp);
+  }
+
+  public CompletableFuture<Boolean> erasePage() {
+    return takeover
+        .requireUnfinishedRestore()
+        .thenCompose(unused -> backupRows.eraseRestoredPage());
   }
 
   public CompletableFuture<Void> requireUnfinishedRestore() {
     return takeover.requireUnfinishedRestore();
   }
 
-  public CompletableFuture<Long> finishRestore() {
-    return takeover.finishRestore();
+  public CompletableFuture<Void> finishRestore(Supplier<CompletableFuture<?>> lastStep) {
+    return takeover.finishRestore(lastStep);
   }
 
   public CompletableFuture<Void> writeRows(RestoredRows rows) {
     return takeover
         .requireUnfinishedRestore()
-        .thenCompose(unused -> getRows().restoreRetained(rows.getPage().getRetainedKeysList()))
+        .thenCompose(
+            unused ->
+                getRows()
+                    .restoreRetained(rows.getPage().getRetainedKeysList(), rows.getFollowsPrunes()))
         .thenCompose(
             unused ->
                 getRows()

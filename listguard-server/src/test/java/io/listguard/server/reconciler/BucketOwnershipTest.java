@@ -3,10 +3,13 @@ package io.listguard.server.reconciler;
 import static io.listguard.server.reconciler.ReconcilerFixture.INCARNATION;
 import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import io.listguard.common.Settings;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OwnershipTerms;
@@ -15,6 +18,7 @@ import io.listguard.server.backup.Restore;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -172,6 +176,105 @@ class BucketOwnershipTest {
 
     assertThatThrownBy(() -> checkOwnership(oldCluster)).hasMessageContaining("took this bucket");
     assertThat(fixture.bucket.getContents()).containsOnlyKeys("file");
+  }
+
+  @Test
+  void aNodeWithAnotherLocationServesOnlyIfTheOwnershipObjectIsThere() {
+    startOwner(Map.of());
+    fixture.killCluster();
+    fixture.bucket.deleteObject(OWNERSHIP_KEY);
+    fixture.world.runFor(LAG.multipliedBy(2));
+
+    fixture.restartCluster(Settings.of("test", Map.of("store.bucket", "other")));
+    fixture.world.runFor(LAG.multipliedBy(10));
+    assertThatThrownBy(() -> checkOwnership(fixture.cluster))
+        .hasMessageContaining("store.bucket=other");
+    assertThat(fixture.bucket.getContents()).containsOnlyKeys("file");
+
+    fixture.bucket.putObject(OWNERSHIP_KEY, "");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    checkOwnership(fixture.cluster);
+  }
+
+  @Test
+  void aDirectoryMarkerIsNoOwner() {
+    var owner = startOwner(Map.of());
+    fixture.bucket.deleteObject(OWNERSHIP_KEY);
+    fixture.bucket.putObject(BucketOwnership.PREFIX, "");
+    fixture.world.runFor(LAG.multipliedBy(8));
+
+    checkOwnership(owner);
+    assertThat(fixture.bucket.getContents()).containsKey(OWNERSHIP_KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewClusterYieldsOnlyToOneThatMayHaveStartedFirst(boolean otherStartedLater) {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
+    while (!fixture.bucket.getContents().containsKey(OWNERSHIP_KEY)) {
+      fixture.world.runFor(Duration.ofMillis(100));
+    }
+    fixture.disconnectedIncarnation = INCARNATION;
+    fixture.world.runFor(otherStartedLater ? LAG : Duration.ZERO);
+    long startSecond = fixture.bucket.awaitRequest(ObjectStore::readClock).getEpochSecond();
+    fixture.bucket.putObject(
+        BucketOwnership.PREFIX + 2,
+        "",
+        new ObjectMetadata("text/plain", Map.of("listguard-start", String.valueOf(startSecond))));
+    fixture.world.runFor(LAG);
+    fixture.disconnectedIncarnation = 0;
+    fixture.world.runFor(LAG.multipliedBy(5));
+
+    if (otherStartedLater) {
+      checkOwnership(fixture.cluster);
+      fixture.putFile("/file", "content");
+      assertThat(fixture.awaitIdle("/")).isEmpty();
+    } else {
+      assertThatThrownBy(() -> checkOwnership(fixture.cluster)).hasMessageContaining("Another");
+    }
+  }
+
+  @Test
+  void aLatecomerThatFindsStagingObjectsDoesNotReplaceTheOwner() {
+    startOwner(Map.of("reconciler.temporary-copy-delay-percent", "100000"));
+    fixture.putFile("/_tmp.staged", "content");
+    fixture.world.runFor(LAG);
+
+    assertOwnerSurvivesLatecomer();
+  }
+
+  @Test
+  @KnownIssue(id = "K6", failure = "the owner's check")
+  void aLatecomerDoesNotReplaceAnIdleOwner() {
+    startOwner(Map.of());
+
+    assertOwnerSurvivesLatecomer();
+  }
+
+  private void assertOwnerSurvivesLatecomer() {
+    var owner = fixture.cluster;
+    fixture.disconnectedIncarnation = INCARNATION;
+    fixture.bucket.deleteObject(OWNERSHIP_KEY);
+    fixture.world.runFor(LAG);
+    fixture.startEmptyCluster(2);
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.disconnectedIncarnation = 0;
+    fixture.world.runFor(LAG.multipliedBy(8));
+
+    assertThatCode(() -> checkOwnership(owner)).as("the owner's check").doesNotThrowAnyException();
+    assertThatThrownBy(() -> checkOwnership(fixture.cluster)).hasMessageContaining("Another");
+  }
+
+  @Test
+  @KnownIssue(id = "K18", failure = "the check after a long store outage")
+  void aLongStoreOutageDoesNotStopService() {
+    var owner = startOwner(Map.of());
+    fixture.disconnectedIncarnation = INCARNATION;
+    fixture.world.runFor(Duration.ofMinutes(6));
+
+    assertThatCode(() -> checkOwnership(owner))
+        .as("the check after a long store outage")
+        .doesNotThrowAnyException();
   }
 
   @Property(seed = "1", tries = 100)

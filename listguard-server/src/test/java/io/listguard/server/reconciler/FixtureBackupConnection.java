@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.protocol.rpc.WireVersions;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.server.admin.TokenRegistry;
@@ -19,11 +20,18 @@ import java.util.function.Supplier;
 /** Connects a backup or a restore to the newest cluster of a fixture. */
 final class FixtureBackupConnection implements BackupConnection {
   Runnable beforePage = () -> {};
+  Runnable beforeFinish = () -> {};
+
+  /** Runs once, before the first page of a directory. */
+  Runnable afterSnapshot = () -> {};
+
+  int wireVersion = WireVersions.CURRENT.max();
 
   /** Later requests fail. */
   int remainingRequestCount = Integer.MAX_VALUE;
 
   private final Supplier<ReconcilerFixture> fixture;
+  private boolean snapshotTaken;
 
   FixtureBackupConnection(Supplier<ReconcilerFixture> fixture) {
     this.fixture = fixture;
@@ -31,10 +39,19 @@ final class FixtureBackupConnection implements BackupConnection {
 
   @Override
   public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
+    if (request.hasFinishRestore()) {
+      beforeFinish.run();
+    }
     if (remainingRequestCount-- <= 0) {
       throw new IOException("interrupted");
     }
-    if (request.hasReadPage()) {
+    if (request.hasBeginBackup()) {
+      snapshotTaken = false;
+    } else if (request.hasReadPage() && !request.getReadPage().hasCursor() && !snapshotTaken) {
+      snapshotTaken = true;
+      afterSnapshot.run();
+    }
+    if (request.hasReadPage() && snapshotTaken) {
       beforePage.run();
     }
     return fixture
@@ -42,14 +59,18 @@ final class FixtureBackupConnection implements BackupConnection {
         .awaitCall(
             node -> {
               Index index = node.namespace().getIndex();
-              var tokens = new TokenRegistry(index, new TokenSigner("secret"));
+              var tokens =
+                  new TokenRegistry(
+                      index,
+                      new TokenSigner("secret"),
+                      node.reconciler().getBackupSupport().getRevocations());
               return new BackupService(
                       index,
                       ReconcilerFixture.INCARNATION,
                       node.reconciler().getBackupSupport(),
                       tokens,
                       node.namespace().getProtectedPaths())
-                  .handleRequest(request.build());
+                  .handleRequest(request.build(), wireVersion);
             });
   }
 

@@ -71,6 +71,7 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   private final Settings settings;
   private final int splitThreshold;
+  private final Map<Long, ReconcilerConfig> configs = new HashMap<>();
   private final MeterRegistry metrics = new SimpleMeterRegistry();
 
   /** The last id of each path, which can be stale as in a client's cache. */
@@ -99,12 +100,22 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
 
   void startEmptyCluster(long newIncarnation, Settings newSettings) {
     incarnation = newIncarnation;
-    var config = ReconcilerConfig.from(newSettings, incarnation, LAG, LONGEST_REQUEST);
+    recordSettings(newSettings);
     cluster =
         new SimulatedCluster<>(
             world,
             splitThreshold,
-            (scheduler, transactions) -> createServices(scheduler, transactions, config));
+            (scheduler, transactions) ->
+                createServices(scheduler, transactions, configs.get(newIncarnation)));
+  }
+
+  void restartCluster(Settings newSettings) {
+    recordSettings(newSettings);
+    SimulatedCluster.NODE_IDS.forEach(cluster::restartNode);
+  }
+
+  private void recordSettings(Settings newSettings) {
+    configs.put(incarnation, ReconcilerConfig.from(newSettings, incarnation, LAG, LONGEST_REQUEST));
   }
 
   void killCluster() {

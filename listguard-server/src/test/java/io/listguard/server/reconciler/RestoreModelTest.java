@@ -50,6 +50,16 @@ class RestoreModelTest {
   @ParameterizedTest
   @MethodSource("io.listguard.server.reconciler.RandomWorkloadTestBase#getSeeds")
   void aRestoreKeepsWhatNoClientChanged(int seed) throws IOException {
+    checkRestore(seed, /* reusesName= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.listguard.server.reconciler.RandomWorkloadTestBase#getSeeds")
+  void aRestoreKeepsTheFilesOfAReusedName(int seed) throws IOException {
+    checkRestore(seed, /* reusesName= */ true);
+  }
+
+  private void checkRestore(int seed, boolean reusesName) throws IOException {
     random = new SplittableRandom(seed);
     fixture =
         new ReconcilerFixture(
@@ -60,7 +70,7 @@ class RestoreModelTest {
     workload = new RestoreWorkload(fixture, random);
     try {
       Path file = directory.resolve("backup");
-      staleObjects = runOldCluster(file);
+      staleObjects = runOldCluster(file, reusesName);
       boolean staleDuringRestore = random.nextBoolean();
       fixture.bucket.setStaleObjects(staleDuringRestore ? staleObjects : List.of());
       restoreBackup(file);
@@ -68,6 +78,7 @@ class RestoreModelTest {
       Multiset<String> storedContents = getStoredContents();
       Map<String, String> restored = readNamespace();
       checkUnchangedNodes(restored);
+      checkRenamedFiles(restored);
       checkNothingReappears(restored);
       fixture.bucket.setStaleObjects(List.of());
       checkConvergence(storedContents);
@@ -90,11 +101,21 @@ class RestoreModelTest {
   }
 
   /** Returns objects that were deleted before the backup, for a stale replica to list. */
-  private List<ObjectSummary> runOldCluster(Path file) throws IOException {
+  private List<ObjectSummary> runOldCluster(Path file, boolean reusesName) throws IOException {
     List<ObjectSummary> deletedObjects = new ArrayList<>(fixture.bucket.getControl().listTruth(""));
+    String name = reusesName ? workload.reuseName() : "";
     fixture.bucket.setFaulty(random.nextInt(3) == 0);
     workload.runSteps(random.nextInt(1, 16));
     waitRandomly();
+    if (reusesName) {
+
+      if (random.nextBoolean()) {
+        workload.renameAway(name, /* rollsBack= */ true);
+      }
+      if (random.nextBoolean()) {
+        connection.afterSnapshot = () -> workload.renameAway(name, random.nextInt(3) == 0);
+      }
+    }
     backedUpNodes.putAll(workload.model);
     for (String key : backedUpNodes.keySet()) {
       workload.findEntry(key).ifPresent(entry -> backedUpEntries.put(key, entry));
@@ -215,6 +236,20 @@ class RestoreModelTest {
                     .isIn("", node.getMetadata().contentType());
               }
             });
+  }
+
+  /** A file that still existed at the takeover has a name, which may be in lost+found. */
+  private void checkRenamedFiles(Map<String, String> restored) {
+    for (Node node : backedUpNodes.values()) {
+      if (node.content().startsWith("file-")
+          && workload.model.containsValue(node)
+          && !workload.uncertainNodes.contains(node)
+          && !restored.containsValue(node.content())) {
+        assertThat(Maps.filterValues(fixture.bucket.getContents(), node.content()::equals).keySet())
+            .as("reported objects of the unlisted %s", node)
+            .anyMatch(key -> differences.stream().anyMatch(line -> line.objectKey().equals(key)));
+      }
+    }
   }
 
   private void checkNothingReappears(Map<String, String> restored) {

@@ -8,6 +8,8 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.Delete;
@@ -19,9 +21,11 @@ import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +36,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,8 +190,253 @@ class RestoreTest extends RandomWorkloadTestBase {
         .isEqualTo(DirectoryEntry.MarkerState.MARKED);
   }
 
+  private void deleteRecursively(String path) {
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(
+                Delete.newBuilder().setTarget(fixture.resolveTarget(path)).setRecursive(true)));
+  }
+
+  private void putVisibleObject(String key) {
+    fixture.bucket.putObject(key, key);
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+  }
+
+  private void createDirectoryAtReusedName() {
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of("reconciler.copy-delay-percent", "100000"),
+            bucket -> bucket.putObject("landing/first", "first"));
+    deleteRecursively("/landing");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    putVisibleObject("landing/second");
+  }
+
+  @Test
+  void aDirectoryThatIsRenamedDuringTheBackupHasOneName() throws IOException {
+    createDirectoryAtReusedName();
+    connection.afterSnapshot = () -> fixture.renamePath("/landing", "/batch");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(readNamespace().values()).containsOnlyOnce("landing/second");
+  }
+
+  @Test
+  void aRemovalDuringTheBackupDoesNotUncoverWhatAnEarlierOneHid() throws IOException {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
+    fixture.createDirectory("/a");
+    fixture.createDirectory("/a/c");
+    fixture.bucket.putObject("a/c/hidden", "hidden");
+    fixture.renamePath("/a/c", "/b");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(fixture.resolveTarget("/a"))));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(15));
+    connection.afterSnapshot =
+        () -> {
+          List.of("/a", "/a/c").forEach(fixture::createDirectory);
+          fixture.renamePath("/a/c", "/d");
+        };
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(readNamespace()).doesNotContainKey("a/c/hidden");
+  }
+
+  @Test
+  void aDirectoryThatWasRenamedAwayAndBackKeepsItsFiles() throws IOException {
+    createDirectoryAtReusedName();
+    fixture.renamePath("/landing", "/batch");
+    fixture.renamePath("/batch", "/landing");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsOnlyKeys("landing/", "landing/second");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(10));
+    assertThat(readNamespace()).containsOnlyKeys("landing/", "landing/second");
+  }
+
+  @Test
+  void aProducersDirectoryUnderATombstoneStaysMerged() throws IOException {
+    fixture =
+        new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("landing/renamed", "r"));
+    fixture.renamePath("/landing", "/batch");
+    fixture.world.runFor(Duration.ofSeconds(5));
+    fixture.bucket.putObject("landing/before", "before");
+    Path file = writeBackup("backup");
+    fixture.world.runFor(CUTOFF_MARGIN);
+    fixture.bucket.putObject("landing/after", "after");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(fixture.listKeys()).doesNotContain("landing/renamed");
+    putVisibleObject("landing/new");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(readNamespace())
+        .containsOnlyKeys(
+            "batch/",
+            "batch/renamed",
+            "landing/",
+            "landing/before",
+            "landing/after",
+            "landing/new");
+  }
+
+  @Test
+  void theBackupOfAnotherBucketIsRefusedBeforeTheTakeover() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    fixture =
+        new ReconcilerFixture(
+            2, 100, Map.of(), bucket -> bucket.putObject(BucketOwnership.PREFIX + 7, ""));
+
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("not known to have guarded");
+    assertThat(fixture.bucket.getContents()).containsOnlyKeys(BucketOwnership.PREFIX + 7);
+  }
+
+  @Test
+  void theBackupOfAnEarlierOwnerIsAccepted() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+    fixture.world.runFor(LAST_REQUEST_DELAY);
+    fixture.killCluster();
+    fixture.startEmptyCluster(3);
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsKey("d/kept");
+  }
+
+  @Test
+  void aRepeatedRestoreFollowsTheChangesSinceTheFirstAttempt() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    connection.beforeFinish = () -> connection.remainingRequestCount = 0;
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
+
+    fixture.bucket.deleteObject("d/removed");
+    String etag = fixture.bucket.putObject("d/replaced", "new");
+    Restore.restoreBackup(new FixtureBackupConnection(() -> fixture), file, differences::add);
+
+    assertThat(fixture.listKeys()).containsExactly("d/", "d/kept", "d/replaced", "foreign");
+    assertThat(fixture.lookUp(NamespacePath.parse("/d/replaced")).getFile().getEtag())
+        .isEqualTo(etag);
+    assertThat(fixture.cluster.countRows(Table.OWNED_OBJECT)).isEqualTo(2);
+  }
+
+  @Test
+  void anAttemptCannotFinishAfterALaterOneHasBegun() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    var other = new FixtureBackupConnection(() -> fixture);
+    other.remainingRequestCount = 2;
+    connection.beforeFinish =
+        () ->
+            assertThatThrownBy(() -> Restore.restoreBackup(other, file, differences::add))
+                .hasMessage("interrupted");
+
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("Another command");
+  }
+
+  @Test
+  void aCommandOfWireVersionTwoIsRefused() {
+    createFiles();
+    connection.wireVersion = 2;
+
+    assertThatThrownBy(() -> writeBackup("backup")).hasMessageContaining("Upgrade the command");
+  }
+
+  @Test
+  void aFileWithoutRowPagesRestoresNoDeletedFile() throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of("reconciler.delete-grace-percent", "2000"),
+            bucket -> bucket.putObject("table/part", "p"));
+    fixture.deletePath("/table/part");
+    fixture.applyMutation(
+        MutationRequest.newBuilder()
+            .setDelete(Delete.newBuilder().setTarget(fixture.resolveTarget("/table"))));
+    Path file = directory.resolve("without-rows");
+    try (var input = new GZIPInputStream(Files.newInputStream(writeBackup("backup")));
+        var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      BackupHeader.parseDelimitedFrom(input).writeDelimitedTo(output);
+      for (BackupPage page; (page = BackupPage.parseDelimitedFrom(input)) != null; ) {
+        if (!page.hasRows()) {
+          page.writeDelimitedTo(output);
+        }
+      }
+    }
+    replaceCluster();
+    restoreBackup(file);
+    fixture.world.runFor(Duration.ofMinutes(3));
+
+    assertThat(readNamespace()).isEmpty();
+  }
+
+  @Test
+  void anOverwriteWithTheSameBytesReplacesTheAttributes() throws IOException {
+    createFiles();
+    fixture.commitFile(
+        "/d/part",
+        fixture.stageObject(fixture.requestLease(0), "rows").setContentType("type/draft"));
+    Path file = writeBackup("backup");
+    fixture.putFile("/d/part", "rows");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(fixture.lookUp(NamespacePath.parse("/d/part")).getFile().getContentType())
+        .isNotEqualTo("type/draft");
+    assertThat(describeDifferences()).containsExactly("REPLACED /d/part");
+  }
+
+  @Test
+  void aProducersCopyOfAFileStaysAtItsKey() throws IOException {
+    createFiles();
+    fixture.bucket.putObject(
+        "d/copy",
+        "kept",
+        fixture.bucket.awaitRequest(store -> store.headObject("d/kept")).metadata());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(describeDifferences()).containsExactly("HIDDEN /d/copy");
+  }
+
+  @Test
+  @KnownIssue(id = "K14", failure = "keys after the restore")
+  void aDeleteThatFollowsTheBackupSurvivesTheRestore() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    fixture.deletePath("/d/removed");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(fixture.listKeys()).as("keys after the restore").doesNotContain("d/removed");
+  }
+
   private void createFiles() {
-    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("foreign", "f"));
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of("reconciler.exclusive-paths", "/foreign"),
+            bucket -> bucket.putObject("foreign", "f"));
     fixture.createDirectory("/d");
     for (String name : List.of("kept", "replaced", "removed")) {
       fixture.putFile("/d/" + name, name);

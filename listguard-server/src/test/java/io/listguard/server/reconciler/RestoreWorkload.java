@@ -158,6 +158,36 @@ final class RestoreWorkload {
     }
   }
 
+  /** Lets a producer write a directory at a name whose earlier removal has been pruned. */
+  String reuseName() {
+    String name = "reused" + nodeCount++;
+    for (int generation = 0; generation < 2; generation++) {
+      if (generation > 0) {
+        deleteNode(name + "/");
+        fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(40));
+      }
+      Node file = drawFile();
+      String key = name + "/part-" + generation;
+      addLogLine("produce " + key + " " + file);
+      writeObject(key, file);
+      addNode(name + "/", new Node(nodeCount++, ""));
+      addNode(key, file);
+      fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+    }
+    return name;
+  }
+
+  /** Renames the directory {@code name}, if it exists, and back again with {@code rollsBack}. */
+  void renameAway(String name, boolean rollsBack) {
+    if (model.containsKey(name + "/")) {
+      String temporary = "away" + nodeCount++;
+      renameNode(name + "/", temporary);
+      if (rollsBack) {
+        renameNode(temporary + "/", name);
+      }
+    }
+  }
+
   private void swapNodes(String first, String second) {
     if (!first.isEmpty()
         && !second.isEmpty()

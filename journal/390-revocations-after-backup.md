@@ -1,0 +1,15 @@
+# A restore made revoked tokens valid, or revoked its own
+
+**ID:** K30, tools 9. **Found by** a model that read the manual, and by an independent tester (a model).
+
+**Symptom.** With the old `cluster.secret`, a token that was revoked after the backup worked again. And if `initial-admin` had been revoked before the backup, `restore` took the bucket over and then failed.
+
+**Cause.** Revocations were only in the index and its backups, and the restore imported them as its second request.
+
+**Fix.** `token revoke` also writes an empty object under `.listguard/revocations/`. The request that finishes a restore or a recovery imports those and the backup's tokens.
+
+`recover` still has no protected paths, and a restore has those of its backup. Like the changes of K14, they exist only in the lost index.
+
+**Test.** `BackupIT` revokes `gateway` after its backup. The tester's script covers the caller's own token.
+
+**Cost.** One object for each revoked token. During a store outage the revocation applies, but the command exits with 3.
