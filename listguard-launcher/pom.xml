@@ -40,6 +40,10 @@
       <artifactId>s3</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.listguard</groupId>
+      <artifactId>listguard-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

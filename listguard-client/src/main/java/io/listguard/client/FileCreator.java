@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.s3.AttributeFormat;
+import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Response;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes bytes to a staging key, and then commits the entry that gives them a name. */
 record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<ObjectStore> store) {
+  /** Amazon S3 allows 2 KiB of user metadata. */
+  private static final int MAX_UNCHECKED_HEADER_BYTES = 1900;
+
   /** An empty file needs no object. Its ETag is the MD5 of no bytes. */
   private static final StagedObject EMPTY =
       new StagedObject("", 0, "d41d8cd98f00b204e9800998ecf8427e");
@@ -67,6 +73,27 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
     return staged;
   }
 
+  /**
+   * The reconciler's copy has one more entry of user metadata. Only the store knows its limit, so
+   * large metadata is tried on an empty object, which is then abandoned.
+   */
+  private CompletableFuture<?> checkRoomForStamp(NamespacePath path, CreateOptions options) {
+    ObjectMetadata metadata = options.metadata();
+    int byteCount =
+        AttributeFormat.toHeaders(metadata).entrySet().stream()
+            .mapToInt(header -> header.getKey().length() + header.getValue().length())
+            .sum();
+    if (byteCount <= MAX_UNCHECKED_HEADER_BYTES) {
+      return completedFuture(null);
+    }
+    var padded = new HashMap<>(metadata.userMetadata());
+    padded.put("x".repeat(ClaimStamp.NAME.length()), Long.toHexString(-1));
+    return stage(
+        path,
+        ByteBuffer.allocate(0),
+        new ObjectMetadata(metadata.contentType(), padded, metadata.headers()));
+  }
+
   /** Commits in {@code parent} or, if that is null, in the current parent of {@code path}. */
   CompletableFuture<FileInfo> commit(
       NamespacePath path,
@@ -88,9 +115,12 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
             .build();
     Mutation mutation = Mutation.createFile(path, file, options);
     CompletableFuture<Response> applied =
-        parent == null
-            ? namespace.apply(mutation, options.createParents())
-            : namespace.applyIn(parent, mutation);
+        checkRoomForStamp(path, options)
+            .thenCompose(
+                unused ->
+                    parent == null
+                        ? namespace.apply(mutation, options.createParents())
+                        : namespace.applyIn(parent, mutation));
     return Calls.recover(
             applied,
             ErrorCode.LEASE_EXPIRED,

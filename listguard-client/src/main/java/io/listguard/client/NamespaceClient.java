@@ -13,6 +13,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.LookupRequest;
+import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Request;
@@ -173,9 +174,37 @@ final class NamespaceClient {
         .thenApply(OverlayResponse::getFoundUnlisted);
   }
 
-  /** Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. */
+  /**
+   * Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. A parent
+   * that a gateway removed with its last child, and that no caller named, is created again.
+   */
   CompletableFuture<Response> applyIn(ResolvedDirectory parent, Mutation mutation) {
-    return send(mutation, List.of(parent), sender.createDeadline());
+    CompletableFuture<Response> bound = send(mutation, List.of(parent), sender.createDeadline());
+    return Calls.recover(
+        bound,
+        ErrorCode.DIRECTORY_MOVED,
+        () ->
+            Futures.recover(
+                applyUnlessRemoved(parent, mutation),
+                RequestException.class,
+                failure -> {
+                  if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                    throw failure;
+                  }
+                  return bound;
+                }));
+  }
+
+  private CompletableFuture<Response> applyUnlessRemoved(
+      ResolvedDirectory parent, Mutation mutation) {
+    MutationGuard guard =
+        MutationGuard.newBuilder()
+            .setUnchangedSince(parent.handle().getResolvedTimestamp())
+            .setWrittenPath(parent.path().toString())
+            .build();
+    var guarded =
+        new RequestSender(sender, request -> GatewayClient.addGuard(request, () -> guard));
+    return new NamespaceClient(guarded, this).apply(mutation, /* createParents= */ true);
   }
 
   private CompletableFuture<ResolvedDirectory> resolve(

@@ -152,6 +152,9 @@ final class FakeIndex implements RpcTransport {
     if (mutation.getCreateFile().getTarget().getParent().getDirectoryId() != directoryId) {
       return createFailure(ErrorCode.DIRECTORY_MOVED, true);
     }
+    if (mutation.hasGuard()) {
+      return createFailure(ErrorCode.CONCURRENT_CHANGE, true);
+    }
     createdFileCount++;
     return Response.getDefaultInstance();
   }

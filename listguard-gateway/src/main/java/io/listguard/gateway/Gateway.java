@@ -35,6 +35,7 @@ public final class Gateway {
     ObjectStore store = new S3ObjectStore(config);
     ClientBuilder builder =
         ListGuardClient.builder()
+            .environment(config.toEnvironment())
             .endpoints(settings.get(GatewaySettings.ENDPOINTS))
             .token(settings.get(GatewaySettings.TOKEN))
             .scheduler(scheduler)

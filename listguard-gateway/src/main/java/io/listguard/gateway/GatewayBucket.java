@@ -6,6 +6,7 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.OpenFile;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -190,7 +191,15 @@ final class GatewayBucket implements S3Backend {
     }
   }
 
+  /** Throws for a key that is too long, because a listing may have shown it. */
   static boolean isPath(String key) {
+    if (key.length() >= NamespacePath.MAX_PATH_CHARS) {
+      throw new S3Exception(
+          S3Exception.Code.KEY_TOO_LONG_ERROR,
+          "The key's path exceeds "
+              + NamespacePath.MAX_PATH_CHARS
+              + " characters; rename an ancestor");
+    }
     try {
       return key.startsWith(toPath(key).toKey());
     } catch (S3Exception e) {
@@ -372,9 +381,11 @@ final class GatewayBucket implements S3Backend {
       }
       DeleteMode mode = key.endsWith("/") ? DeleteMode.EMPTY_DIRECTORY : DeleteMode.FILE;
       results.add(
-          isPath(key)
-              ? deletion.addTarget(toPath(key), mode, guard)
-              : CompletableFuture.completedFuture(null));
+          Futures.call(
+              () ->
+                  isPath(key)
+                      ? deletion.addTarget(toPath(key), mode, guard)
+                      : CompletableFuture.completedFuture(null)));
     }
     // The conditional deletes add their parents first.
     return CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))

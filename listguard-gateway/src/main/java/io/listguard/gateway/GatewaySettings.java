@@ -8,7 +8,10 @@ import io.listguard.common.ValueType;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.StoreCredentials;
 import io.listguard.protocol.rpc.TlsSettings;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Optional;
 
 /** The settings of a gateway. */
 public final class GatewaySettings {
@@ -53,20 +56,27 @@ public final class GatewaySettings {
 
   private GatewaySettings() {}
 
-  /** Returns the key pair with which S3 clients get the rights of {@link #TOKEN}. */
-  public static StoreCredentials getClientCredentials(Settings settings) {
+  /**
+   * Returns the key pair with which S3 clients get the rights of {@link #TOKEN}. Every Java client
+   * has the store's, so it is the default only on a loopback address.
+   */
+  public static Optional<StoreCredentials> getClientCredentials(Settings settings)
+      throws UnknownHostException {
     var own = new StoreCredentials(settings.get(ACCESS_KEY), settings.get(SECRET_KEY), "");
     if (own.accessKey().isEmpty() != own.secretKey().isEmpty()) {
       throw settings.createError(ACCESS_KEY, "must be set together with " + SECRET_KEY.key());
     }
     if (!own.accessKey().isEmpty()) {
-      return own;
+      return Optional.of(own);
+    }
+    if (!InetAddress.getByName(settings.get(ADDRESS).getHost()).isLoopbackAddress()) {
+      return Optional.empty();
     }
     StoreCredentials store = S3Config.fromSettings(settings).credentials();
     if (store.accessKey().isEmpty() || !store.sessionToken().isEmpty()) {
       throw settings.createError(
           ACCESS_KEY, "missing; the store has no permanent key pair that clients could use");
     }
-    return store;
+    return Optional.of(store);
   }
 }

@@ -8,25 +8,30 @@ import io.listguard.protocol.Grants;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Users;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Accepts the gateway's shared key pair, and the key pair of each valid token. */
+/** Accepts the gateway's shared key pair, if it has one, and the key pair of each valid token. */
 final class GatewayUsers implements S3Users {
-  private final String sharedAccessKey;
-  private final KeyPairCache.Credential sharedCredential;
+  private final Map<String, KeyPairCache.Credential> sharedCredentials;
   private final KeyPairCache keyPairs;
   private final Function<Principal, S3Backend> bucketFactory;
 
   GatewayUsers(
-      StoreCredentials sharedKeyPair,
+      Optional<StoreCredentials> sharedKeyPair,
       KeyPairCache keyPairs,
       Function<Principal, S3Backend> bucketFactory) {
-    this.sharedAccessKey = sharedKeyPair.accessKey();
-    this.sharedCredential =
-        new KeyPairCache.Credential(
-            Principal.getDefaultInstance(), new SignatureV4(sharedKeyPair.secretKey()));
+    this.sharedCredentials =
+        sharedKeyPair
+            .map(
+                pair ->
+                    Map.of(
+                        pair.accessKey(),
+                        new KeyPairCache.Credential(
+                            Principal.getDefaultInstance(), new SignatureV4(pair.secretKey()))))
+            .orElse(Map.of());
     this.keyPairs = keyPairs;
     this.bucketFactory = bucketFactory;
   }
@@ -38,7 +43,8 @@ final class GatewayUsers implements S3Users {
   }
 
   private CompletableFuture<Optional<KeyPairCache.Credential>> findCredential(String accessKey) {
-    if (accessKey.equals(sharedAccessKey)) {
+    KeyPairCache.Credential sharedCredential = sharedCredentials.get(accessKey);
+    if (sharedCredential != null) {
       return completedFuture(Optional.of(sharedCredential));
     }
     return accessKey.startsWith(Grants.ACCESS_KEY_PREFIX)

@@ -9,15 +9,18 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -561,5 +564,122 @@ class GatewayRequestsIT {
       }
     }
     assertStatus(200, "PUT", "budget/copy", Map.of("x-amz-copy-source", bucket + "/budget/file"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b/, z/", "a/1, z/1", "c/, 0/"})
+  void lastKeyIsRefusedAfterARenameAcrossIt(String source, String destination) {
+    String prefix = "paged-" + source.charAt(0) + "/";
+    List.of("a/1", "temporary/1", "temporary/2", "c/1").forEach(key -> putText(prefix + key, ""));
+    renameKey(prefix + "temporary/", prefix + "b/");
+    s3.listObjectsV2(list -> list.bucket(bucket).prefix(prefix).maxKeys(2));
+    Consumer<String> listAfter =
+        key ->
+            s3.listObjectsV2(list -> list.bucket(bucket).prefix(prefix).startAfter(prefix + key));
+    renameKey(prefix + "c/1", prefix + "c/2");
+    listAfter.accept("b/1");
+
+    renameKey(prefix + source, prefix + destination);
+    assertError("InvalidRequest", () -> listAfter.accept("b/1"));
+    // No page has ended at this bookmark.
+    listAfter.accept("b/2");
+  }
+
+  @Test
+  void streamSurvivesTheRemovalOfItsEmptiedParent() throws IOException {
+    putText("stream/a/sibling", "");
+    try (var stream = fixture.client().create("/stream/a/file", CreateOptions.EXCLUSIVE)) {
+      stream.write('x');
+      deleteKey("stream/a/sibling");
+    }
+    assertThat(readText("stream/a/file")).isEqualTo("x");
+
+    var straggler = fixture.client().create("/stream/a/late", CreateOptions.EXCLUSIVE);
+    renameKey("stream/a/", "stream/b/");
+    assertThatThrownBy(straggler::close).hasMessageContaining("renamed or deleted");
+    assertThat(listKeys("stream/")).containsExactly("stream/b/file");
+  }
+
+  @Test
+  void metadataMustLeaveRoomForTheStamp() {
+    assertStatus(400, "PUT", "stamp/file", Map.of("x-amz-meta-a", "x".repeat(4090)));
+    assertThat(listKeys("stamp/")).isEmpty();
+    assertStatus(200, "PUT", "stamp/file", Map.of("x-amz-meta-a", "x".repeat(4000)));
+  }
+
+  @Test
+  void completionEndsTheLeaseForEveryGateway() {
+    CompleteMultipartUploadRequest completion = uploadText("lease/file", "content");
+    s3.completeMultipartUpload(completion);
+    String id =
+        new String(
+            Base64.getUrlDecoder().decode(completion.uploadId().replace("checksums.", "")), UTF_8);
+    var check =
+        fixture.client().getGatewayClient().checkStagingKey(id.substring(0, id.indexOf('\n')));
+    assertThatThrownBy(check::join).hasMessageContaining("has expired");
+  }
+
+  @Test
+  void keyOverThePathLimitIsNotReportedAsAbsent() {
+    String key = ("x".repeat(1000) + "/").repeat(9) + "file";
+    assertError("KeyTooLongError", () -> readText(key));
+    assertError("KeyTooLongError", () -> deleteKey(key));
+  }
+
+  @Test
+  void putWithoutALengthIsRefused() throws IOException {
+    try (var request = new RawS3Request(fixture.cluster(), "PUT", "length/file", Map.of(), -1)) {
+      assertThat(request.readStatus()).isEqualTo(411);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date-file/, file", "date-directory/, ''"})
+  void renameIsAModificationOfItsDestination(String prefix, String name) {
+    putText(prefix + "next/file", "new");
+    Function<String, Instant> readDate =
+        key -> s3.headObject(head -> head.bucket(bucket).key(prefix + key)).lastModified();
+    Instant newDate = readDate.apply("next/file");
+    Instant oldDate =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(
+                () -> {
+                  putText(prefix + "current/file", "old");
+                  return readDate.apply("current/file");
+                },
+                newDate::isBefore);
+    deleteKey(prefix + "current/file");
+    renameKey(prefix + "next/" + name, prefix + "current/" + name);
+
+    String key = prefix + "current/file";
+    assertThat(readText(key, get -> get.ifModifiedSince(oldDate))).isEqualTo("new");
+    assertError("PreconditionFailed", () -> readText(key, get -> get.ifUnmodifiedSince(oldDate)));
+    assertThat(readText(key, get -> get.ifUnmodifiedSince(newDate))).isEqualTo("new");
+  }
+
+  @Test
+  @KnownIssue(id = "K17", failure = "listed storage class")
+  void listingShowsTheStorageClass() {
+    assertStatus(200, "PUT", "class/file", Map.of("x-amz-storage-class", "STANDARD_IA"));
+    assertThat(
+            s3.listObjectsV2(list -> list.bucket(bucket).prefix("class/"))
+                .contents()
+                .get(0)
+                .storageClassAsString())
+        .as("listed storage class")
+        .isEqualTo("STANDARD_IA");
+  }
+
+  @Test
+  @KnownIssue(id = "K39", failure = "501")
+  void headerOfANewerClientIsAccepted() {
+    assertStatus(200, "PUT", "header/file", Map.of("x-amz-header-without-effect", "1"));
+  }
+
+  @Test
+  @KnownIssue(id = "K29", failure = "403")
+  void loopbackGatewayRefusesTheStoresKeyPair() {
+    assertStatus(403, "GET", "absent", Map.of());
   }
 }

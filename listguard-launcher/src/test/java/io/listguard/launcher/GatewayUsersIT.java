@@ -290,4 +290,13 @@ class GatewayUsersIT {
     gateway.deleteObject(request -> request.bucket(bucket).key(key.key()));
     assertThat(fixture.client().list("/table").getEntryCount()).isZero();
   }
+
+  @Test
+  void fileAtTheAncestorOfAGrantCannotBeLookedUp() throws IOException {
+    Principal.Builder user = describeUser(77, Right.RIGHT_READ, "/private/file/public");
+    createUser(user).close();
+    var view = fixture.client().createViewFor(user.build());
+    assertThat(view.lookup("/private").isDirectory()).isTrue();
+    assertThatThrownBy(() -> view.lookup("/private/file")).hasMessageContaining("no read right");
+  }
 }

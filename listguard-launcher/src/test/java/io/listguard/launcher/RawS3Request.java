@@ -1,6 +1,5 @@
 package io.listguard.launcher;
 
-import java.net.InetSocketAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.objectstore.s3.S3Config;
@@ -9,6 +8,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Instant;
@@ -21,7 +21,10 @@ final class RawS3Request implements AutoCloseable {
   private final Socket socket;
   private final BufferedReader input;
 
-  /** Sends the head of a request for {@code key} to the cluster's gateway. */
+  /**
+   * Sends the head of a request for {@code key} to the cluster's gateway. A negative {@code
+   * contentLength} is omitted.
+   */
   RawS3Request(
       LocalCluster cluster,
       String method,
@@ -55,15 +58,17 @@ final class RawS3Request implements AutoCloseable {
                 String.join(";", signed.keySet()),
                 new SignatureV4(config.secretKey())
                     .computeSignature(SignatureV4.ALGORITHM, time, scope, hash)));
-    signed.put("content-length", String.valueOf(contentLength));
+    if (contentLength >= 0) {
+      signed.put("content-length", String.valueOf(contentLength));
+    }
     var head =
         new StringBuilder(
             method + " " + path + "?" + SignatureV4.encodeQuery(query) + " HTTP/1.1\r\n");
     signed.forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
     socket = new Socket();
-// An unread download then stalls early.
-socket.setReceiveBufferSize(4096);
-socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
+    // An unread download then stalls early.
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.getPort()));
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     sendBytes((head + "\r\n").getBytes(UTF_8));
   }

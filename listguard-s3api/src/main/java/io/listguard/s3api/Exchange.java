@@ -57,6 +57,7 @@ final class Exchange {
     this.reservation = new BufferReservation(backend);
     checkKeyLength();
     checkOwner();
+    checkFraming();
     this.decoder = new BodyDecoder(request.headers(), seed);
   }
 
@@ -68,6 +69,21 @@ final class Exchange {
           S3Exception.Code.KEY_TOO_LONG_ERROR,
           "The key is longer than " + ObjectStore.MAX_KEY_BYTES + " bytes");
     }
+  }
+
+  /** HTTP would take such a request to have no body, and so empty its object. */
+  private void checkFraming() {
+    if (isStreamed()
+        && !request.headers().contains("content-length")
+        && !request.headers().containsValue("transfer-encoding", "chunked", true)) {
+      throw new S3Exception(
+          S3Exception.Code.MISSING_CONTENT_LENGTH,
+          "The request has neither Content-Length nor a chunked Transfer-Encoding");
+    }
+  }
+
+  private boolean isStreamed() {
+    return operation == S3Operation.PUT || operation == S3Operation.UPLOAD_PART;
   }
 
   private void checkOwner() {
@@ -88,7 +104,7 @@ final class Exchange {
   /** Completes when the exchange can take more of the body. */
   CompletableFuture<Void> acceptBody(byte[] bytes) {
     decoder.decode(bytes, buffer);
-    boolean streamed = operation == S3Operation.PUT || operation == S3Operation.UPLOAD_PART;
+    boolean streamed = isStreamed();
     long limit = streamed ? ObjectStore.MAX_REQUEST_BYTES : MAX_DOCUMENT_BYTES;
     if (writtenByteCount + buffer.size() > limit) {
       throw new S3Exception(

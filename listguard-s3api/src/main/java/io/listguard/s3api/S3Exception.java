@@ -26,6 +26,7 @@ public final class S3Exception extends RuntimeException {
     KEY_TOO_LONG_ERROR(400),
     MALFORMED_X_M_L(400),
     METADATA_TOO_LARGE(400),
+    MISSING_CONTENT_LENGTH(411),
     NO_SUCH_BUCKET(404),
     NO_SUCH_KEY(404),
     NO_SUCH_UPLOAD(404),

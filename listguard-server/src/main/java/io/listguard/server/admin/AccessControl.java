@@ -42,7 +42,16 @@ public record AccessControl(TokenRegistry tokens, RequestHandler next) implement
               .thenRun(() -> Rights.checkGateway(principal))
               .thenCompose(unused -> checkAccess(s3Client, request.message()));
     }
-    return access.thenCompose(unused -> next.handle(principal, request));
+    return access
+        .thenCompose(unused -> next.handle(principal, request))
+        .thenApply(
+            reply -> {
+              Rights.checkResponse(principal, request.message(), reply.message());
+              if (!s3Client.getTokenId().isEmpty()) {
+                Rights.checkResponse(s3Client, request.message(), reply.message());
+              }
+              return reply;
+            });
   }
 
   private CompletableFuture<Void> checkAccess(Principal principal, Request request) {

@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.ResolveRequest;
+import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.Target;
 import java.util.stream.Stream;
@@ -37,6 +38,20 @@ public final class Rights {
     getPaths(request)
         .map(NamespacePath::parse)
         .forEach(path -> Grants.checkPath(principal, required, path, allowAncestors));
+  }
+
+  /**
+   * Throws {@code PERMISSION_DENIED} if {@code response} has a file that is only an ancestor of a
+   * grant.
+   */
+  public static void checkResponse(Principal principal, Request request, Response response) {
+    if (response.getLookup().hasFile() || response.getResolvedChild().hasFile()) {
+      getPaths(request)
+          .map(NamespacePath::parse)
+          .forEach(
+              path ->
+                  Grants.checkPath(principal, Right.RIGHT_READ, path, /* allowAncestors= */ false));
+    }
   }
 
   private static boolean hasNoPath(Request request) {

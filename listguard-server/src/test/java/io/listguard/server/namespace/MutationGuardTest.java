@@ -156,7 +156,10 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     var create = CreateFile.newBuilder().setTarget(resolveTarget(FILE)).setOverwrite(true);
     var request = MutationRequest.newBuilder().setCreateFile(create).setGuard(guard);
     applyMutation(request);
-    awaitCall(node -> node.namespace().mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));
+    awaitCall(
+        node ->
+            node.namespace()
+                .mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));
   }
 
   private void renewGuard() {
