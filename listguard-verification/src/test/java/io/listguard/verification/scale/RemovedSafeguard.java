@@ -1,6 +1,5 @@
 package io.listguard.verification.scale;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.lang.instrument.ClassDefinition;
 import java.lang.instrument.Instrumentation;
