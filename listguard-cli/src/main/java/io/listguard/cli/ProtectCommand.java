@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.ProtectedPathList;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,7 +47,12 @@ final class ProtectCommand extends ClientCommand {
     checkArgument(!path.isEmpty(), "PATH is required without --list");
     checkArgument(!json, "--json requires --list");
     var protection = ProtectedPath.newBuilder().setPath(path).setAllowS3Deletes(allowS3Deletes);
-    client.sendAdmin(AdminRequest.newBuilder().setProtect(protection).build(), ADMIN_TIMEOUT);
+    client.sendAdmin(
+        AdminRequest.newBuilder()
+            .setProtect(protection)
+            .setChangeToken(new SecureRandom().nextLong())
+            .build(),
+        ADMIN_TIMEOUT);
   }
 
   static ProtectedPathList listPaths(ListGuardClient client, String root) throws IOException {

@@ -4,6 +4,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.AdminRequest;
 import java.io.IOException;
+import java.security.SecureRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -23,6 +24,11 @@ final class UnprotectCommand extends ClientCommand {
       throw new IOException(
           normalized + " is not protected itself; see `listguard protect --list`");
     }
-    client.sendAdmin(AdminRequest.newBuilder().setUnprotectPath(normalized).build(), ADMIN_TIMEOUT);
+    client.sendAdmin(
+        AdminRequest.newBuilder()
+            .setUnprotectPath(normalized)
+            .setChangeToken(new SecureRandom().nextLong())
+            .build(),
+        ADMIN_TIMEOUT);
   }
 }

@@ -49,10 +49,13 @@ public record AdminService(
           tokens.revokeToken(request.getRevokeTokenId()).thenApply(response::setTokens);
       case LIST_TOKENS -> tokens.readTokens().thenApply(response::setTokens);
       case LIST_KEY_PAIRS -> tokens.listKeyPairs().thenApply(response::setKeyPairs);
-      case PROTECT -> protectedPaths.protect(request.getProtect()).thenApply(unused -> response);
+      case PROTECT ->
+          protectedPaths
+              .protect(request.getProtect(), request.getChangeToken())
+              .thenApply(unused -> response);
       case UNPROTECT_PATH ->
           protectedPaths
-              .unprotect(NamespacePath.parse(request.getUnprotectPath()))
+              .unprotect(NamespacePath.parse(request.getUnprotectPath()), request.getChangeToken())
               .thenApply(unused -> response);
       case LIST_PROTECTED_PATH ->
           protectedPaths

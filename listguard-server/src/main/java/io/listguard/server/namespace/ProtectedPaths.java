@@ -13,6 +13,7 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,6 +36,7 @@ public final class ProtectedPaths {
   private static final int PARTITION = 0;
   private static final ByteString KEY = Table.PROTECTED_PATHS.newKey().build();
   private static final int MAX_ROW_BYTES = 1 << 20;
+  private static final int MAX_CHANGE_TOKENS = 4096;
 
   /** The keys of {@code byPrefix} end in a slash, so those of a subtree are adjacent. */
   private record Snapshot(NavigableMap<String, ProtectedPath> byPrefix, long readTimestamp) {
@@ -57,8 +59,11 @@ public final class ProtectedPaths {
     this.namespace = namespace;
   }
 
-  /** Protects an existing directory, or replaces the options of its protection. */
-  public CompletableFuture<Void> protect(ProtectedPath request) {
+  /**
+   * Protects an existing directory, or replaces the options of its protection. See {@code
+   * AdminRequest.change_token}.
+   */
+  public CompletableFuture<Void> protect(ProtectedPath request, long changeToken) {
     NamespacePath path = NamespacePath.parse(request.getPath());
     ProtectedPath normalized = request.toBuilder().setPath(path.toString()).build();
     // Resolving adopts a directory that only the store has.
@@ -66,7 +71,9 @@ public final class ProtectedPaths {
         .resolve(path)
         .thenCompose(handle -> beginIfUnmoved(path, handle.getResolvedTimestamp()))
         .thenCompose(
-            transaction -> updateRow(transaction, paths -> paths.put(path.toPrefix(), normalized)));
+            transaction ->
+                updateRow(
+                    transaction, changeToken, paths -> paths.put(path.toPrefix(), normalized)));
   }
 
   private CompletableFuture<Transaction> beginIfUnmoved(NamespacePath path, long timestamp) {
@@ -85,13 +92,16 @@ public final class ProtectedPaths {
   }
 
   /** Succeeds if {@code path} is not protected, so that the request can be repeated. */
-  public CompletableFuture<Void> unprotect(NamespacePath path) {
-    return updateRow(index.beginTransaction(), paths -> paths.remove(path.toPrefix()));
+  public CompletableFuture<Void> unprotect(NamespacePath path, long changeToken) {
+    return updateRow(index.beginTransaction(), changeToken, paths -> paths.remove(path.toPrefix()));
   }
 
   /** Adds the protections of a backup, whether or not their directories exist. */
   public CompletableFuture<Void> restorePaths(ProtectedPathList backup) {
-    return updateRow(index.beginTransaction(), paths -> paths.putAll(indexByPrefix(backup)));
+    return updateRow(
+        index.beginTransaction(),
+        /* changeToken= */ 0,
+        paths -> paths.putAll(indexByPrefix(backup)));
   }
 
   /** Returns the protected paths at and under {@code root}. */
@@ -176,16 +186,30 @@ public final class ProtectedPaths {
   }
 
   private CompletableFuture<Void> updateRow(
-      Transaction transaction, Consumer<Map<String, ProtectedPath>> update) {
+      Transaction transaction, long changeToken, Consumer<Map<String, ProtectedPath>> update) {
     return index
         .takeTimestamp()
         .thenCompose(timestamp -> index.getRow(PARTITION, KEY, timestamp))
         .thenCompose(
             row -> {
-              Map<String, ProtectedPath> paths = parseRow(row);
+              ProtectedPathList stored = Rows.parse(ProtectedPathList.parser(), row.orElse(null));
+              List<Long> tokens = new ArrayList<>(stored.getChangeTokensList());
+              if (tokens.contains(changeToken)) {
+                return completedFuture(null);
+              }
+              if (changeToken != 0) {
+                tokens.add(changeToken);
+              }
+              Map<String, ProtectedPath> paths = indexByPrefix(stored);
               update.accept(paths);
               ByteString value =
-                  ProtectedPathList.newBuilder().addAllPaths(paths.values()).build().toByteString();
+                  ProtectedPathList.newBuilder()
+                      .addAllPaths(paths.values())
+                      .addAllChangeTokens(
+                          tokens.subList(
+                              Math.max(0, tokens.size() - MAX_CHANGE_TOKENS), tokens.size()))
+                      .build()
+                      .toByteString();
               if (value.size() > MAX_ROW_BYTES) {
                 throw new RequestException(
                     ErrorCode.LIMIT_EXCEEDED,

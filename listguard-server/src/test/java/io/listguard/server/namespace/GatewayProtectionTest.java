@@ -67,7 +67,7 @@ class GatewayProtectionTest extends NamespaceFixture<GatewayProtectionTest.Servi
     bucket.putObject("table/file", "content");
     world.runFor(Duration.ofSeconds(10));
     var request = ProtectedPath.newBuilder().setPath("/table").build();
-    awaitCall(node -> node.namespace().getProtectedPaths().protect(request));
+    awaitCall(node -> node.namespace().getProtectedPaths().protect(request, /* changeToken= */ 0));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
@@ -13,6 +14,7 @@ import io.listguard.protocol.wire.Rename;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +39,8 @@ class ProtectedPathsTest {
     CompletableFuture<Void> protectPath(String path, boolean allowS3Deletes) {
       var request =
           ProtectedPath.newBuilder().setPath(path).setAllowS3Deletes(allowS3Deletes).build();
-      return callWithRetries(node -> node.namespace().getProtectedPaths().protect(request));
+      return callWithRetries(
+          node -> node.namespace().getProtectedPaths().protect(request, /* changeToken= */ 0));
     }
 
     Delete.Builder createDelete(String path) {
@@ -93,7 +96,10 @@ class ProtectedPathsTest {
     cluster.renamePath("/a/tab", "/a/table/day");
     cluster.deletePath("/a/table/day");
     cluster.awaitCall(
-        node -> node.namespace().getProtectedPaths().unprotect(NamespacePath.parse("/a/table")));
+        node ->
+            node.namespace()
+                .getProtectedPaths()
+                .unprotect(NamespacePath.parse("/a/table"), /* changeToken= */ 0));
     cluster.deletePath("/a");
   }
 
@@ -110,6 +116,33 @@ class ProtectedPathsTest {
     cluster.world.await(cluster.protectPath("/a/table", true));
     cluster.deleteThroughGateway("/a/table/file");
     assertProtected(() -> cluster.deleteThroughGateway("/a/table"));
+  }
+
+  @Test
+  void lateCopyOfAnUnprotectKeepsALaterProtection() {
+    var cluster = new Cluster(1);
+    for (int i = 0; i < 2; i++) {
+      cluster.world.await(cluster.protectPath("/a/table", false));
+      cluster.awaitCall(
+          node ->
+              node.namespace()
+                  .getProtectedPaths()
+                  .unprotect(NamespacePath.parse("/a/table"), /* changeToken= */ 7));
+    }
+
+    assertProtected(() -> cluster.deletePath("/a/table"));
+  }
+
+  @Test
+  @KnownIssue(id = "K31", failure = "the delete of the only child")
+  void deleteOfEveryChildIsRefused() {
+    var cluster = new Cluster(1);
+    cluster.createDirectory("/a/table/day");
+    cluster.world.await(cluster.protectPath("/a/table", false));
+
+    assertThat(catchThrowable(() -> cluster.deletePath("/a/table/day")))
+        .as("the delete of the only child")
+        .isNotNull();
   }
 
   @Test
