@@ -2,6 +2,7 @@ package io.listguard.server.listing;
 
 import static io.listguard.server.listing.ListingFixture.decodeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -19,8 +20,10 @@ import io.listguard.protocol.wire.ListResponse;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.SimulatedGroup;
+import io.listguard.testing.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +237,45 @@ class ListingServiceTest {
     }
 
     assertThat(decodeEntries(listOnNode(1))).map(ListingEntry::name).containsExactly("b");
+  }
+
+  @Test
+  @KnownIssue(id = "K17", failure = "the listed objects")
+  void listsKeysThatAreNotPaths() {
+    List.of("old/x", "old/x/y", "old//z").forEach(key -> fixture.bucket.put(key, 1L));
+
+    assertThat(decodeEntries(fixture.awaitList(request.setPath("/old").setRecursive(true))))
+        .filteredOn(entry -> !entry.isDirectory())
+        .as("the listed objects")
+        .hasSize(3);
+  }
+
+  @Test
+  @KnownIssue(id = "K22", failure = "run 'listguard import'")
+  void listsTheFirstPageOfAMergedDirectoryAboveTheKeyLimit() {
+    IntStream.rangeClosed(0, ListingFixture.MAX_MERGED_KEYS)
+        .forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
+
+    assertThatCode(() -> fixture.awaitList(request.setPath("/old").setLimit(10)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(id = "K24", failure = "the history of other directories")
+  void pagedListingRetainsOnlyItsOwnHistory() {
+    fixture.createDirectory("/other");
+    writeFiles(0, 20, "staged");
+    request.setContinuationToken(
+        fixture.awaitList(request.setLimit(1)).message().getContinuationToken());
+    IntStream.range(0, 50).forEach(i -> fixture.createFile("/other/file", i));
+    for (int page = 0; page < 10; page++) {
+      fixture.world.runFor(Duration.ofSeconds(25));
+      request.setContinuationToken(fixture.awaitList(request).message().getContinuationToken());
+    }
+
+    assertThat(fixture.cluster.countRows(Table.HISTORY))
+        .as("the history of other directories")
+        .isLessThan(50);
   }
 
   @Test
