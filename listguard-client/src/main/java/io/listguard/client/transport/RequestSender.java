@@ -10,7 +10,9 @@ import io.listguard.protocol.wire.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class RequestSender implements AutoCloseable {
   /** Has the failover and latency state. It is this sender, unless this is a view of it. */
   private final RequestSender origin;
 
+  private final Set<Runnable> delayedReturns = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Failover failover;
   private volatile long lastLatencyNanos;
 
@@ -90,7 +93,29 @@ public final class RequestSender implements AutoCloseable {
       request.setEndpointsVersion(nodes.getVersion());
     }
     decorator.accept(request);
-    return new RetriedCall(origin, RpcMessage.of(request.build()), policy).start();
+    return new RetriedCall(origin, RpcMessage.of(request.build()), policy)
+        .start()
+        .thenCompose(origin::delayReturn);
+  }
+
+  /** Waits until the store dates new objects after those that the request has removed. */
+  private CompletableFuture<RpcMessage<Response>> delayReturn(RpcMessage<Response> reply) {
+    long seconds =
+        Math.max(
+            reply.message().getMutation().getReturnDelaySeconds(),
+            reply.message().getOverlay().getReturnDelaySeconds());
+    if (seconds == 0) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    var delay = new CompletableFuture<Void>();
+    Runnable endDelay = () -> delay.complete(null);
+    delayedReturns.add(endDelay);
+    if (isClosed()) {
+      endDelay.run();
+    } else {
+      scheduler.schedule(Duration.ofSeconds(seconds), endDelay);
+    }
+    return delay.thenRun(() -> delayedReturns.remove(endDelay)).thenApply(unused -> reply);
   }
 
   /** Returns the {@link Scheduler#nanoTime} at which an operation that starts now times out. */
@@ -159,5 +184,6 @@ public final class RequestSender implements AutoCloseable {
   @Override
   public void close() {
     nodes.close();
+    delayedReturns.forEach(Runnable::run);
   }
 }

@@ -129,7 +129,11 @@ final class MutationCall {
           if (result.hasFailure()) {
             throw new RequestException(result.getFailure());
           }
-          return result.getMutation();
+          long delaySeconds =
+              listener
+                  .estimateStoreTime()
+                  .getSecondsUntilAfter(result.getMutation().getCutoffEpochSecond());
+          return result.getMutation().toBuilder().setReturnDelaySeconds(delaySeconds).build();
         });
   }
 
@@ -263,6 +267,12 @@ final class MutationCall {
                 caller,
                 guard == null ? null : new GuardChecker(namespace, guard, timestamp),
                 optimistic)
+            .thenCompose(
+                response ->
+                    new PathLengthCheck(namespace, timestamp)
+                        .checkSteps(steps)
+                        .thenApply(unused -> response))
+            .thenCompose(response -> addCutoff(response, transaction, timestamp))
             .thenApply(
                 response ->
                     new Plan(transaction, Response.newBuilder().setMutation(response).build()));
@@ -271,6 +281,20 @@ final class MutationCall {
             RequestException.class,
             refusal -> CompletableFuture.completedFuture(planRefusal(refusal, optimistic)))
         .thenCompose(planned -> commit(planned.transaction(), planned.result()));
+  }
+
+  private CompletableFuture<MutationResponse> addCutoff(
+      MutationResponse response, Transaction transaction, long timestamp) {
+    long cutoffSecond = transaction.getLatestRemovalSecond();
+    return cutoffSecond == 0
+        ? CompletableFuture.completedFuture(response)
+        : new RemovalCutoffs(index)
+            .needsReturnDelay(steps, timestamp)
+            .thenApply(
+                needed ->
+                    needed
+                        ? response.toBuilder().setCutoffEpochSecond(cutoffSecond).build()
+                        : response);
   }
 
   private Plan planRefusal(RequestException refusal, boolean optimistic) {

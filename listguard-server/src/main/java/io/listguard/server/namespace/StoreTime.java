@@ -11,6 +11,15 @@ import io.listguard.server.index.proto.Removal;
 public record StoreTime(long earliestSecond, long latestSecond) {
   public static final StoreTime UNKNOWN = new StoreTime(0, 0);
 
+  /**
+   * Returns the time from this instant until the store dates every write after {@code epochSecond}.
+   */
+  public long getSecondsUntilAfter(long epochSecond) {
+    return epochSecond == 0 || earliestSecond == 0
+        ? 0
+        : Math.max(0, epochSecond + 1 - earliestSecond);
+  }
+
   public Removal toRemoval(Removal.Kind kind) {
     return Removal.newBuilder()
         .setKind(kind)

@@ -434,7 +434,14 @@ public final class Reconciler implements AutoCloseable {
       case DELETE_UNLISTED ->
           createUnlistedDeleter()
               .deleteUnlisted(request.getDeleteUnlisted(), fromGateway)
-              .thenApply(response::setFoundUnlisted);
+              .thenApply(response::setFoundUnlisted)
+              .thenCompose(
+                  result ->
+                      result.getFoundUnlisted()
+                          ? CompletableFuture.completedFuture(result)
+                          : createUnlistedDeleter()
+                              .findReturnDelay(request.getDeleteUnlisted())
+                              .thenApply(result::setReturnDelaySeconds));
       case GET_STORE_TIME ->
           createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);
       case CHECK -> pageChecker.checkPage(request.getCheck()).thenApply(response::setCheck);

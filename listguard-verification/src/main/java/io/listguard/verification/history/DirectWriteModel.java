@@ -66,8 +66,11 @@ public final class DirectWriteModel {
     }
   }
 
-  /** {@code end} is {@link Instant#MAX} if the outcome is unknown. */
-  private record PastCall(Call.Mutation call, Instant end) {}
+  /**
+   * {@code end} is {@link Instant#MAX} if the outcome is unknown. The call may cover a direct write
+   * up to {@code window} after it.
+   */
+  private record PastCall(Call.Mutation call, Instant end, Duration window) {}
 
   private static final class TrackedObject {
     final String path;
@@ -92,6 +95,7 @@ public final class DirectWriteModel {
   private final List<TrackedObject> objects = new ArrayList<>();
   private final List<PastCall> pastCalls = new ArrayList<>();
   private final boolean storeHonorsConditions;
+  private boolean imported;
 
   /**
    * With {@code storeHonorsConditions}, only an identical rewrite can lose to an earlier delete.
@@ -119,7 +123,7 @@ public final class DirectWriteModel {
       // A renamed directory becomes authoritative, so it may hide a write at any later time.
       boolean inDestination =
           past.call() instanceof Call.Rename rename && isAtOrUnder(path, rename.destination());
-      if (!inDestination && past.end().isBefore(interval.start().minus(CONCURRENCY_WINDOW))) {
+      if (!inDestination && past.end().isBefore(interval.start().minus(past.window()))) {
         continue;
       }
       // A file delete can mistake a later version only for an identical one.
@@ -154,7 +158,11 @@ public final class DirectWriteModel {
     if (!unknown && !(result instanceof Result.Applied)) {
       return;
     }
-    pastCalls.add(new PastCall(call, unknown ? Instant.MAX : interval.end()));
+    pastCalls.add(
+        new PastCall(
+            call,
+            unknown ? Instant.MAX : interval.end(),
+            hasMergedParent(call.path()) ? Duration.ZERO : CONCURRENCY_WINDOW));
     for (TrackedObject object : objects) {
       boolean concurrent =
           !object.settled && object.writeEnd.isAfter(interval.start().minus(CONCURRENCY_WINDOW));
@@ -164,8 +172,32 @@ public final class DirectWriteModel {
     }
   }
 
+  /**
+   * Returns true only if the parent is merged, so that a removal of {@code path} waits for its
+   * cutoff.
+   */
+  private boolean hasMergedParent(String path) {
+    String parent = path.substring(0, path.lastIndexOf('/', path.length() - 2));
+    return !imported
+        && !parent.isEmpty()
+        && !path.endsWith("/")
+        && pastCalls.stream()
+            .noneMatch(
+                past ->
+                    past.call() instanceof Call.Rename rename
+                        && isAtOrUnder(parent, rename.destination()))
+        && objects.stream()
+            .anyMatch(
+                object ->
+                    !object.writeEnd.equals(Instant.MIN)
+                        && isAtOrUnder(object.path, path)
+                        && object.states.equals(
+                            Set.of(new State(Visibility.VISIBLE, object.path))));
+  }
+
   /** Records an import of {@code directory}, which shows the objects that it hid. */
   public void revealObjects(String directory) {
+    imported = true;
     for (TrackedObject object : objects) {
       object.mapStates(
           state ->

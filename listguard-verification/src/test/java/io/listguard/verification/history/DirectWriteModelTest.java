@@ -59,6 +59,15 @@ class DirectWriteModelTest {
   }
 
   @Test
+  void deleteInAMergedDirectoryCoversNoLaterWrite() {
+    writeObject("/d/old/earlier", 1, 0);
+    applyCall(new Call.Delete("/d/old", true), 10);
+    writeObject("/d/old/later", 2, 11);
+
+    assertThat(findViolations(NOTHING, NOTHING)).containsExactly(OBJECT_LOST);
+  }
+
+  @Test
   void renamedDirectoryMayHideALaterWriteButKeepsIt() {
     applyCall(new Call.Rename("/old", "/new", true), 0);
     Map<String, String> object = Map.of("/new/f", writeObject("/new/f", 1, 100));

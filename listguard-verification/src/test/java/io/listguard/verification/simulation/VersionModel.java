@@ -28,8 +28,9 @@ import java.util.stream.Stream;
  */
 final class VersionModel {
   /**
-   * How long after a call a direct write counts as concurrent with it: the resolution of the
-   * store's dates, the clock margin and a node's uncertainty about the store's clock.
+   * How long before a call, or after one that does not wait for its cutoff, a direct write counts
+   * as concurrent with it: the resolution of the store's dates, the clock margin and a node's
+   * uncertainty about the store's clock.
    */
   static final Duration CONCURRENCY_WINDOW = Duration.ofMillis(3500);
 
@@ -56,6 +57,9 @@ final class VersionModel {
 
   private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
   private boolean importRequested;
+
+  /** How long after the end of the current call it may cover a direct write. */
+  private long laterWindowNanos;
 
   /** With {@code shadowing}, a name can be both an object and a prefix, which hides either. */
   VersionModel(BucketHistory history, List<RecordedCall> calls, Duration lag, boolean shadowing) {
@@ -131,6 +135,7 @@ final class VersionModel {
     Request request = call.request();
     String path = stripSlash(request.key());
     String destination = stripSlash(request.destination());
+    laterWindowNanos = waitsForCutoff(call, path) ? 0 : WINDOW_NANOS;
     if (request.gateway() && request.kind() != Kind.DELETE) {
       createParents(call, request.kind() == Kind.RENAME ? destination : path);
     }
@@ -160,6 +165,15 @@ final class VersionModel {
           .filter(parent -> !isCertainlyOccupied(parent, call))
           .forEach(parent -> hideUnsettledVersions(call, parent));
     }
+  }
+
+  /**
+   * Returns whether {@code call} certainly returned after the store's clock had passed its cutoff.
+   */
+  private boolean waitsForCutoff(RecordedCall call, String path) {
+    return call.outcome() == Outcome.APPLIED
+        && (call.request().kind() == Kind.RENAME || call.request().kind() == Kind.DELETE)
+        && !mayBeIndexed(path.contains("/") ? path.substring(0, path.lastIndexOf('/')) : path);
   }
 
   private void addClientVersion(RecordedCall call, ObjectVersion version) {
@@ -303,7 +317,7 @@ final class VersionModel {
   }
 
   /** A version that follows the call is not the one that it removed, unless a rename covered it. */
-  private static void removeFile(RecordedCall call, VersionState state, String key) {
+  private void removeFile(RecordedCall call, VersionState state, String key) {
     ObjectVersion version = state.version;
     if (version.writeNanos() <= call.endNanos()
         || version.repeatsBytes()
@@ -314,7 +328,7 @@ final class VersionModel {
     leaveKey(call, state, key);
   }
 
-  private static void leaveKey(RecordedCall call, VersionState state, String key) {
+  private void leaveKey(RecordedCall call, VersionState state, String key) {
     if (call.outcome() == Outcome.APPLIED) {
       state.removeKey(key, call.endNanos());
     }
@@ -346,7 +360,7 @@ final class VersionModel {
   /** Returns the states of the versions that are early enough for {@code call} to affect them. */
   private List<VersionState> findCoveredStates(RecordedCall call) {
     return states.stream()
-        .filter(state -> state.version.writeNanos() <= call.endNanos() + WINDOW_NANOS)
+        .filter(state -> state.version.writeNanos() <= call.endNanos() + laterWindowNanos)
         .toList();
   }
 
@@ -358,8 +372,8 @@ final class VersionModel {
     return state.version.direct() && state.version.writeNanos() >= call.startNanos();
   }
 
-  private static boolean isConcurrent(VersionState state, RecordedCall call) {
+  private boolean isConcurrent(VersionState state, RecordedCall call) {
     return isConcurrentOrLater(state, call)
-        && state.version.writeNanos() <= call.endNanos() + WINDOW_NANOS;
+        && state.version.writeNanos() <= call.endNanos() + laterWindowNanos;
   }
 }

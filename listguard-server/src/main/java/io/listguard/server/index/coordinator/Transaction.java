@@ -58,6 +58,7 @@ public final class Transaction {
   private final Map<Long, Layout> layouts = new HashMap<>();
   private final Map<Integer, PartitionChanges> partitions = new TreeMap<>();
   private final Commit.Builder commit = Commit.newBuilder();
+  private long latestRemovalSecond;
 
   Transaction(Committer committer, LayoutCache layoutCache, boolean background) {
     this.committer = committer;
@@ -147,7 +148,13 @@ public final class Transaction {
     getSlot(slot).setUnrecorded(!DirectoryIds.isBacked(slot.directoryId()));
   }
 
+  /** Returns the latest store date that a tombstone of this transaction covers, or 0. */
+  public long getLatestRemovalSecond() {
+    return latestRemovalSecond;
+  }
+
   public void putTombstone(SlotKey slot, Removal removal) {
+    latestRemovalSecond = Math.max(latestRemovalSecond, removal.getLatestEpochSecond());
     getSlot(slot).setWrite(Slot.newBuilder().setTombstone(true).setRemoval(removal));
   }
 

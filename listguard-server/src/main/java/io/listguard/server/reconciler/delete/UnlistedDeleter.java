@@ -12,6 +12,7 @@ import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,39 @@ public record UnlistedDeleter(
     return getLatestSecond()
         .thenCompose(
             second -> deleteUpTo(request, Math.min(second, request.getEpochSecond()), fromGateway));
+  }
+
+  /**
+   * Returns {@code OverlayResponse.return_delay_seconds} for {@code request}, which has found
+   * nothing.
+   */
+  public CompletableFuture<Long> findReturnDelay(UnlistedDelete request) {
+    return request.getMarker()
+        ? completedFuture(0L)
+        : isNearestDirectoryMerged(
+                NamespacePath.parse(request.getPath()), namespace.getIndex().getLatestTimestamp())
+            .thenApply(
+                merged -> {
+                  StoreTime now = clock.estimateTime();
+                  return merged
+                      ? now.getSecondsUntilAfter(
+                          Math.min(request.getEpochSecond(), now.latestSecond()))
+                      : 0;
+                });
+  }
+
+  private CompletableFuture<Boolean> isNearestDirectoryMerged(NamespacePath path, long timestamp) {
+    return namespace
+        .getPaths()
+        .locate(path.getParent(), timestamp)
+        .thenCompose(
+            parent ->
+                parent instanceof Location.Directory found
+                    ? namespace
+                        .getIndex()
+                        .getDirectories()
+                        .isMerged(found.directory().getId(), timestamp)
+                    : isNearestDirectoryMerged(path.getParent(), timestamp));
   }
 
   public CompletableFuture<Long> getLatestSecond() {

@@ -1,0 +1,101 @@
+package io.listguard.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Settings;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.testing.KnownIssue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Direct writes just before a call starts, or just after it has returned. */
+class AdjacentDirectWriteTest {
+  private static final Duration LAG = Duration.ofSeconds(8);
+  private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+
+  private final SimulatedScheduler world = new SimulatedScheduler(0);
+  private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final ListGuardClient client =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS)
+          .startClient(0, /* singleNode= */ true, Duration.ofMinutes(1))
+          .api();
+
+  @BeforeEach
+  void writeFirstJob() {
+    bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    bucket.putObject("staging/first", "first job");
+    world.runFor(LAG.multipliedBy(2));
+  }
+
+  @Test
+  void renameLeavesALaterWrite() {
+    world.await(client.renameAsync("/staging", "/output"));
+    bucket.putObject("staging/second", "second job");
+
+    assertThat(listFilesWhenIdle()).containsExactly("output/first", "staging/second");
+  }
+
+  @Test
+  void recursiveDeleteLeavesALaterWrite() {
+    world.await(client.deleteAsync("/staging", DeleteMode.RECURSIVE));
+    bucket.putObject("staging/second", "second job");
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"staging/first", "staging/absent"})
+  void deleteOfAKeyHidesNoLaterWrite(String key) {
+    world.await(client.deleteObjectAsync("/" + key));
+    bucket.putObject(key, "second job");
+
+    assertThat(listFilesWhenIdle()).contains(key);
+  }
+
+  @Test
+  @KnownIssue(id = "K11", failure = "the later write")
+  void deleteOfAClientsTopLevelDirectoryHidesNoLaterWrite() {
+    world.await(client.createDirectoryAsync("/output"));
+    world.await(client.deleteAsync("/output", DeleteMode.RECURSIVE));
+    bucket.putObject("output/second", "second job");
+
+    assertThat(listFilesWhenIdle()).as("the later write").contains("output/second");
+  }
+
+  @Test
+  @KnownIssue(id = "K11", failure = "the earlier write")
+  void newDirectoryHidesNoEarlierWrite() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+
+    assertThat(listFilesWhenIdle()).as("the earlier write").contains("staging/day/direct");
+  }
+
+  @Test
+  @KnownIssue(id = "K3", failure = "the renamed file")
+  void renamedFileSurvivesTheReuseOfItsOldKey() {
+    world.await(client.renameAsync("/staging/first", "/result"));
+    bucket.putObject("staging/first", "second job");
+    world.runFor(LAG.multipliedBy(30));
+
+    assertThat(bucket.getContents()).as("the renamed file").containsEntry("result", "first job");
+  }
+
+  private List<String> listFilesWhenIdle() {
+    world.runFor(LAG.multipliedBy(30));
+    return world.await(client.listAsync("/", ListOptions.RECURSIVE)).stream()
+        .filter(entry -> !entry.isDirectory())
+        .map(ListingEntry::toKey)
+        .toList();
+  }
+}
