@@ -7,6 +7,6 @@
 **Fix.** A link to a regular file is resolved, and the target is replaced atomically. The names of open descriptors are still written through,
 because the shell would otherwise go on writing to a file that has been replaced.
 
-**Test.** `CommandLineIT.aFailedDownloadKeepsTheTargetOfALink`.
+**Test.** `CommandLineIT.aFailedDownloadKeepsTheTargetOfALink`, which failed without the fix.
 
 **Cost.** The directory of the link's target must be writable.

@@ -7,6 +7,6 @@
 **Fix.** `bin/listguard` refuses an argument that is not UTF-8, and `put` and `get` refuse an empty `LOCAL`.
 The first check cannot be in Java, where an invalid byte looks like a real U+FFFD, which is valid in a key.
 
-**Tests.** `CommandLineIT.anArgumentThatIsNotUtf8NamesNoFile` and `anEmptyLocalPathIsRefused`.
+**Tests.** `CommandLineIT.anArgumentThatIsNotUtf8NamesNoFile` and `anEmptyLocalPathIsRefused`. Both failed without the fix.
 
 **Cost.** None that was measured.

@@ -175,6 +175,18 @@ final class NamespaceClient {
   }
 
   /**
+   * Asks the index to follow a direct overwrite of {@code path}. Never fails, since the caller
+   * repeats it.
+   */
+  CompletableFuture<Void> refreshFile(NamespacePath path) {
+    var request = OverlayRequest.newBuilder().setRefreshFile(path.toString());
+    return sender
+        .send(
+            Request.newBuilder().setOverlay(request), RetryPolicy.forRead(sender.createDeadline()))
+        .handle((reply, failure) -> null);
+  }
+
+  /**
    * Applies {@code mutation} in {@code parent}, or fails with {@code DIRECTORY_MOVED}. A parent
    * that a gateway removed with its last child, and that no caller named, is created again.
    */

@@ -166,9 +166,11 @@ public final class OpenFile {
           if (!isMovedOrLagging(failure) || context.scheduler().nanoTime() - deadline >= 0) {
             throw failure;
           }
-          return context
-              .namespace()
-              .lookup(path)
+          boolean overwritten =
+              failure.getKind() != ObjectStoreException.Kind.NOT_FOUND
+                  && tried.getObjectKey().equals(path.toKey());
+          return (overwritten ? context.namespace().refreshFile(path) : completedFuture(null))
+              .thenCompose(unused -> context.namespace().lookup(path))
               .thenCompose(entry -> relocate(entry, tried, attempt))
               .thenCompose(unused -> accessObject(request, attempt + 1, deadline));
         });

@@ -21,6 +21,7 @@ import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -43,13 +44,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an import or a pending rename pick up objects that were deleted or overwritten in the
- * bucket.
+ * Lets an import, a failed read or a pending rename pick up objects that were deleted or
+ * overwritten in the bucket.
  *
- * <p>Invariant: an entry changes only if its object is at a natural key, two reads a lag bound
- * apart disagree with it, and its version is unchanged. No object is deleted. Lag past the bound
- * can deceive both listings, so an entry never changes to an older object, and an entry whose
- * object the reconciler wrote is reported instead of removed.
+ * <p>Invariant: an entry changes only if its object is at a natural key, two reads disagree with
+ * it, and its version is unchanged. The reads are a lag bound apart, unless the dates of the
+ * objects give their order. No object is deleted. Lag past the bound can deceive both listings, so
+ * an entry never changes to an older object, and an entry whose object the reconciler wrote is
+ * reported instead of removed.
  */
 public record DirectChanges(
     ReconcilerConfig config,
@@ -91,6 +93,33 @@ public record DirectChanges(
                     }
                   });
               return changes.commit();
+            });
+  }
+
+  /** Makes the first check for one file, and queues the second if a later object has its key. */
+  CompletableFuture<Void> queueIfReplaced(SlotKey key, Slot slot) {
+    return probe
+        .findObject(slot.getEntry().getFile().getObjectKey())
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()
+                  || matchesEntry(found.get(), slot)
+                  || predatesEntry(found.get(), slot)) {
+                return CompletableFuture.completedFuture(null);
+              }
+              SlotTask.Builder task = createSuspectTask(slot).toBuilder();
+              // Only an object whose date does not prove it to be the later one can be a stale
+              // answer.
+              if (found.get().lastModified().minus(config.clockMargin()).getEpochSecond()
+                  > StoreView.getObjectSecond(slot.getEntry())) {
+                task.setDueTimestamp(recorder.getDueTimestamp(Duration.ZERO));
+              }
+              Transaction transaction = index.beginBackgroundTransaction();
+              RowAddress address = ReconcilerKeys.locateSlotTask(transaction, key);
+              // A replaced task would be postponed by every failing read.
+              transaction.putRowIfAbsent(
+                  address.partition(), address.key(), task.build().toByteString());
+              return transaction.commit().thenRun(() -> {});
             });
   }
 

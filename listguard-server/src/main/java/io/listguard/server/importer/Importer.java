@@ -28,6 +28,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
 import java.time.Instant;
@@ -93,6 +94,19 @@ public record Importer(
                         return transaction.commit().thenRun(() -> {});
                       });
             });
+  }
+
+  /** Imports a direct overwrite of the file at {@code path}, if that file is at its natural key. */
+  public CompletableFuture<Void> refreshFile(NamespacePath path) {
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> namespace.getPaths().locate(path, timestamp))
+        .thenCompose(
+            location ->
+                location instanceof Location.File file
+                        && file.position().hasKey(file.slot().getEntry().getFile().getObjectKey())
+                    ? directChanges.queueIfReplaced(file.position().toSlotKey(), file.slot())
+                    : completedFuture(null));
   }
 
   /**

@@ -427,6 +427,11 @@ public final class Reconciler implements AutoCloseable {
               .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
               .thenCompose(unused -> readBacklog(request.getStartImport(), request))
               .thenApply(response::setBacklog);
+      case REFRESH_FILE ->
+          checkBucketOwnership()
+              .thenCompose(
+                  unused -> importer.refreshFile(NamespacePath.parse(request.getRefreshFile())))
+              .thenApply(unused -> response);
       case GET_HIDDEN_OBJECTS ->
           hiddenObjects
               .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))

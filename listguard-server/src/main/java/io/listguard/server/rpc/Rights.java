@@ -93,7 +93,7 @@ public final class Rights {
               : Right.RIGHT_ADMIN;
       case OVERLAY ->
           switch (request.getOverlay().getBodyCase()) {
-            case GET_BACKLOG, EXPLAIN -> Right.RIGHT_READ;
+            case GET_BACKLOG, EXPLAIN, REFRESH_FILE -> Right.RIGHT_READ;
             case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
             default -> Right.RIGHT_ADMIN;
           };
@@ -125,6 +125,7 @@ public final class Rights {
           Stream.of(
               switch (request.getOverlay().getBodyCase()) {
                 case GET_BACKLOG -> request.getOverlay().getGetBacklog();
+                case REFRESH_FILE -> request.getOverlay().getRefreshFile();
                 case EXPLAIN -> request.getOverlay().getExplain();
                 case CHECK -> request.getOverlay().getCheck().getPath();
                 case START_IMPORT -> request.getOverlay().getStartImport();

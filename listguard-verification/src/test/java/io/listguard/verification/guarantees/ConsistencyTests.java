@@ -301,4 +301,14 @@ abstract class ConsistencyTests extends ClusterTestBase {
     assertNotApplied(ErrorCode.INVALID_ARGUMENT, () -> client.rename(toPath("f"), path));
     assertThat(listTree()).containsExactly("f");
   }
+
+  @Test
+  void readOfAnIndexedFileFollowsADirectOverwrite() throws IOException {
+    putExistingObjects("f");
+    importDirectory();
+    inspector.putObject(toPath("f"), "new bytes".getBytes(UTF_8));
+
+    await().untilAsserted(() -> assertThat(readFile("f")).isEqualTo("new bytes"));
+    assertThat(client.lookup(toPath("f")).length()).isEqualTo("new bytes".length());
+  }
 }
