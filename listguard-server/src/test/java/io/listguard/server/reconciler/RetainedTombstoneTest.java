@@ -232,4 +232,25 @@ class RetainedTombstoneTest {
     assertThat(fixture.listKeys()).doesNotContain("d/new/");
     assertThat(bucket.getContents()).doesNotContainKey("d/new/");
   }
+
+  /** The sender cannot verify the copy's attributes, so its claim records no ETag. */
+  @Test
+  void deletedFileStaysHiddenIfHeadDoesNotShowItsListedCopy() {
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                SimulatorSettings.LAG_MODE.key(),
+                "worst-case",
+                SimulatorSettings.OVERWRITE_LAG.key(),
+                "1m"));
+    fixture.commitFile(
+        "/d/new",
+        fixture.stageObject(fixture.requestLease(0), "content").setContentType("text/csv"));
+    fixture.world.runUntil(() -> !bucket.getControl().listTruth("d/new").isEmpty(), RETENTION);
+    fixture.deletePath("/d/new");
+    fixture.world.runFor(LAG.multipliedBy(40));
+    assertThat(fixture.listKeys()).doesNotContain("d/new");
+    assertThat(bucket.getContents()).doesNotContainKey("d/new");
+  }
 }

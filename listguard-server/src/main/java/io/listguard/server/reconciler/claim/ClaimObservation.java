@@ -11,7 +11,7 @@ record ClaimObservation(SettledClaim settled, ObjectState state, ObjectSummary o
     FOREIGN,
     /** HEAD shows the copy, which no LIST has shown in several attempts. */
     UNLISTED,
-    /** The store rejects the HEAD that would identify the object. The claim has the problem. */
+    /** HEAD does not show the listed version. If it was rejected, the claim has the problem. */
     UNREADABLE
   }
 

@@ -33,11 +33,8 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
     return recoverRejection(
         settled,
         object,
-        isExpectedObject(settled.claim(), object)
-            .thenApply(
-                expected ->
-                    new ClaimObservation(
-                        settled, expected ? ObjectState.EXPECTED : ObjectState.FOREIGN, object)));
+        findState(settled.claim(), object)
+            .thenApply(state -> new ClaimObservation(settled, state, object)));
   }
 
   private CompletableFuture<Boolean> isUnlistedCopy(SettledClaim settled) {
@@ -90,23 +87,35 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
   }
 
   /** An ETag does not identify a version, since a direct writer may store the same bytes again. */
-  private CompletableFuture<Boolean> isExpectedObject(Claim claim, ObjectSummary object) {
+  private CompletableFuture<ObjectState> findState(Claim claim, ObjectSummary object) {
     long second = object.lastModified().getEpochSecond();
     if (second < claim.getVersions().getAnyBeforeEpochSecond()) {
-      return completedFuture(true);
+      return completedFuture(ObjectState.EXPECTED);
     }
     if (claim.hasWrite() ? predatesWrite(claim, second) : second > getLatestOwnSecond(claim)) {
-      return completedFuture(false);
+      return completedFuture(ObjectState.FOREIGN);
     }
-    return isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())
-        ? completedFuture(true)
-        : probe
-            .findHead(object.key())
-            .thenApply(
-                head ->
-                    head.isPresent()
-                        && head.get().summary().etag().equals(object.etag())
-                        && ObjectWriter.hasStamp(head.get(), claim));
+    if (isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())) {
+      return completedFuture(ObjectState.EXPECTED);
+    }
+    return probe
+        .findHead(object.key())
+        .thenApply(
+            head -> {
+              if (head.isPresent()
+                  && head.get().summary().etag().equals(object.etag())
+                  && ObjectWriter.hasStamp(head.get(), claim)) {
+                return ObjectState.EXPECTED;
+              }
+              // LIST and HEAD may round one date differently.
+              boolean showsListedVersion =
+                  head.isPresent()
+                      && Math.abs(head.get().summary().lastModified().getEpochSecond() - second)
+                          <= 1;
+              return showsListedVersion || !claim.hasWrite()
+                  ? ObjectState.FOREIGN
+                  : ObjectState.UNREADABLE;
+            });
   }
 
   /**
