@@ -1,6 +1,6 @@
 # Glob readers counted a job's uncommitted rows
 
-ID: connectors 3. Found by: an independent tester (a model).
+ID: connectors 3, clients 8. Found by: an independent tester (a model).
 
 - **Symptom.** A reader of `/events/*` got 75 uncommitted rows, also after the driver was killed. Another tester saw the same in Spark 4 for a path that ends in `/.`.
 - **Cause.** Spark does not filter the matches of a glob, and the names inside the staging directory were not hidden.

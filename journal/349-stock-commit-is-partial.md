@@ -1,6 +1,6 @@
 # Jobs fell back to a commit that readers see in part
 
-ID: K13, connectors 7. Found by: the manual's own limits, and an independent tester (a model).
+ID: K13, connectors 7, clients 7. Found by: the manual's own limits, and an independent tester (a model).
 
 - **Symptom.** PySpark 3.5 without a setting, and `saveAsTextFile`, published file by file, and a failed PySpark overwrite deleted the table. A Hive-format table showed 0, 5, 6 and 15 of 20 files with the atomic protocol forced.
 - **Cause.** PySpark 3.5 loads no session extensions. The `mapred` API and `ParquetOutputFormat` construct the stock committer themselves. Hive moves the committed files from its own staging directory.

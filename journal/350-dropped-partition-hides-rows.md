@@ -1,6 +1,6 @@
 # An insert into a dropped partition succeeded, and its rows were hidden
 
-ID: connectors 8. Found by: two independent testers (models).
+ID: connectors 8, clients 6. Found by: two independent testers (models).
 
 - **Symptom.** The insert succeeded and the table never showed its rows, if the partition was empty or the statement was a multi-insert.
 - **Cause.** The check compared directories, which an empty partition may lack, and was skipped if several commands write the table.

@@ -1,6 +1,6 @@
 # `ignore` and `IF NOT EXISTS` judged by directories
 
-ID: clients 2. Found by: an independent tester (a model).
+ID: clients 2 and 4. Found by: an independent tester (a model).
 
 - **Symptom.** An `ignore` job discarded its rows because a failed job had created its output. An `IF NOT EXISTS` job replaced a committed partition whose directory had existed at its start.
 - **Cause.** A job creates the ancestors of its staging directory. Spark's deferred delete of an old directory overrode the rule to skip.

@@ -1,6 +1,6 @@
 # The default bulk delete acknowledged a file that reappeared
 
-ID: clients 4. Found by: an independent tester (a model).
+ID: clients 9. Found by: an independent tester (a model).
 
 - **Symptom.** A direct write that the store did not list yet was listed after its delete.
 - **Cause.** Hadoop's default implementation treats a `delete` that returns false as a success.

@@ -170,6 +170,10 @@ public final class ClientBuilder {
     return new ListGuardClient(
         new RequestSender(sender, request -> request.setBucket(bucket)),
         storeConnection,
+        new StoreVerifier(
+            clientScheduler,
+            storeConnection,
+            variables.getOrDefault(S3Config.getVariable(S3Config.ENDPOINT.key()), "")),
         partSize,
         listingCacheBytes);
   }

@@ -51,13 +51,17 @@ public final class ListGuardClient implements AutoCloseable {
   private final int partSize;
 
   ListGuardClient(
-      RequestSender sender, StoreConnection store, int partSize, long listingCacheBytes) {
+      RequestSender sender,
+      StoreConnection store,
+      StoreVerifier storeVerifier,
+      int partSize,
+      long listingCacheBytes) {
     this.sender = sender;
     this.store = store;
     this.partSize = partSize;
     namespace = new NamespaceClient(sender);
     listings = new ListingClient(sender, listingCacheBytes);
-    creator = new FileCreator(namespace, new UploadLeases(sender, namespace), store);
+    creator = new FileCreator(namespace, new UploadLeases(sender, namespace, storeVerifier), store);
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
   }
 

@@ -27,10 +27,12 @@ final class UploadLeases {
   private final RequestSender sender;
   private final NamespaceClient namespace;
   private final Scheduler scheduler;
+  private final StoreVerifier storeVerifier;
   private @Nullable CompletableFuture<UploadLease> currentLease;
   private long requestedNanos;
 
-  UploadLeases(RequestSender sender, NamespaceClient namespace) {
+  UploadLeases(RequestSender sender, NamespaceClient namespace, StoreVerifier storeVerifier) {
+    this.storeVerifier = storeVerifier;
     this.namespace = namespace;
     this.sender = sender;
     this.scheduler = sender.getScheduler();
@@ -115,7 +117,8 @@ final class UploadLeases {
     var request = UploadLeaseRequest.newBuilder().setLeaseId(leaseId);
     return sender
         .send(Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setUploadLease(request)))
-        .thenApply(reply -> reply.message().getOverlay().getUploadLease());
+        .thenCompose(reply -> storeVerifier.verifyStore(reply.message()))
+        .thenApply(response -> response.getOverlay().getUploadLease());
   }
 
   private static Duration getRenewalInterval(UploadLease lease) {

@@ -7,6 +7,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.testing.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -57,6 +58,15 @@ class OpenFileTest {
 
     etagsByKey.put("file", "b");
     assertThat(readByteOrErrorCode()).isEqualTo("PRECONDITION_FAILED");
+  }
+
+  @Test
+  @KnownIssue(id = "connectors 14", failure = "PRECONDITION_FAILED")
+  void readsACopyWithAnotherEtagAfterTheFileIsReplaced() {
+    index.file = index.file.toBuilder().setEtag("b").setObjectKey("other").build();
+    etagsByKey.put("file", "a-copy");
+
+    assertThat(readByteOrErrorCode()).isEqualTo("a");
   }
 
   @Test

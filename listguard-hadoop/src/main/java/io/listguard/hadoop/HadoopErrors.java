@@ -2,7 +2,9 @@ package io.listguard.hadoop;
 
 import com.google.common.base.Throwables;
 import io.listguard.client.ListGuardException;
+import io.listguard.client.OutcomeUnknownException;
 import io.listguard.common.Futures;
+import io.listguard.hadoop.spark.PublishedQuery;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -56,6 +58,13 @@ public final class HadoopErrors {
       case UNAUTHENTICATED, PERMISSION_DENIED ->
           addCause(new AccessControlException(message), failure);
       case OUTCOME_UNKNOWN -> failure;
+      case UNAVAILABLE, OVERLOADED, STORE_UNAVAILABLE ->
+          PublishedQuery.isRunning()
+              ? new OutcomeUnknownException(
+                  "This query has published a job, and then failed at %s: %s"
+                      .formatted(path, message),
+                  failure)
+              : failure;
       default ->
           failure.getCause() instanceof InterruptedException
               ? addCause(new InterruptedIOException(message), failure)

@@ -3,6 +3,7 @@ package io.listguard.hadoop;
 import static io.listguard.client.CreateOptions.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.reflect.Reflection;
@@ -17,6 +18,7 @@ import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -102,9 +104,59 @@ class ClientFailureIT {
 
   @Test
   void streamOfOnePartIsUploadedAgainAfterItsLeaseExpired() throws IOException {
+    writeWithExpiredLease(new byte[] {1});
+  }
+
+  @Test
+  @KnownIssue(id = "K26", failure = "stream of two parts")
+  void streamOfTwoPartsSurvivesTheExpiryOfItsLease() {
+    assertThat(catchThrowable(() -> writeWithExpiredLease(new byte[17 << 20])))
+        .as("stream of two parts")
+        .isNull();
+  }
+
+  @Test
+  void clientOfAnotherStoreCommitsNothing() throws IOException {
+    ObjectStore otherStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("putObject")
+                    ? CompletableFuture.completedFuture("etag")
+                    : CompletableFuture.failedFuture(
+                        new ObjectStoreException(Kind.NOT_FOUND, "404")));
+
+    try (var other = createClientWithOtherEndpoint(otherStore, Duration.ofMillis(100))) {
+      assertThrows(NotAppliedException.class, () -> other.put(file, new byte[1], OVERWRITE));
+    }
+
+    assertThat(directClient.exists(file)).isFalse();
+  }
+
+  @Test
+  void clientWithAnotherAddressOfTheSameStoreCommits() throws IOException {
+    try (var other = createClientWithOtherEndpoint(store, Duration.ofMinutes(3))) {
+      other.put(file, new byte[1], OVERWRITE);
+    }
+
+    assertThat(directClient.exists(file)).isTrue();
+  }
+
+  /** The endpoint is never contacted, because {@code clientStore} replaces it. */
+  private static ListGuardClient createClientWithOtherEndpoint(
+      ObjectStore clientStore, Duration storeTimeout) {
+    return ListGuardClient.builder()
+        .environment(SharedCluster.CLUSTER.getEnvironment())
+        .environment(Map.of("LISTGUARD_STORE_ENDPOINT", "http://store.invalid"))
+        .store(clientStore)
+        .storeTimeout(storeTimeout)
+        .build();
+  }
+
+  private void writeWithExpiredLease(byte[] content) throws IOException {
     try (FileSystem fileSystem = createInterceptedFileSystem();
         OutputStream output = fileSystem.create(new Path(file))) {
-      output.write(1);
+      output.write(content);
       InterceptedFileSystem.interceptor =
           (request, send) -> {
             if (!request.hasMutation()) {
@@ -115,7 +167,7 @@ class ClientFailureIT {
           };
     }
 
-    assertThat(directClient.get(file)).containsExactly(1);
+    assertThat(directClient.get(file)).isEqualTo(content);
   }
 
   @Test

@@ -134,6 +134,11 @@ public final class ConcurrentSparkJobs {
 
     createTable("failed_insert_overwrite");
     runAlone(() -> insert("OVERWRITE %s", "failing", "0"));
+
+    createTable("failed_table_overwrite");
+    new FutureTask<>(() -> createWriter("failing", "0", "overwrite").saveAsTable(table), null)
+        .run();
+    System.out.println(table + " exists=" + spark.catalog().tableExists(table));
   }
 
   /** Returns a query with one row for each of {@code days}, or one row without a day. */

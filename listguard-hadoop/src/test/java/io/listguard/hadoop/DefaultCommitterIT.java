@@ -2,11 +2,13 @@ package io.listguard.hadoop;
 
 import static io.listguard.hadoop.CommitterJob.listFiles;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -38,6 +40,27 @@ class DefaultCommitterIT {
     job.configuration.unset(MRJobConfig.MAPREDUCE_JOB_DIR);
 
     assertThat(job.createCommitter(0)).isExactlyInstanceOf(FileOutputCommitter.class);
+  }
+
+  @Test
+  @KnownIssue(id = "K13", failure = "files of a failed job")
+  void failedJobOfAnUnknownEnginePublishesNothing() throws IOException {
+    CommitterJob job = createSubmittedJob(parent + "/table");
+    job.configuration.unset(MRJobConfig.MAPREDUCE_JOB_DIR);
+
+    job.setupJob().runTask(0, "part-0").abortJob();
+
+    assertThat(listFiles(parent)).as("files of a failed job").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "K38", failure = "was created while this job ran")
+  void jobWithASideFileAndNoSuccessMarkerCommits() throws IOException {
+    CommitterJob job = createSubmittedJob(parent + "/table");
+    job.configuration.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false);
+    job.setupJob().runTask(0, "part-0", parent + "/table/side");
+
+    assertThatCode(job::commitJob).doesNotThrowAnyException();
   }
 
   @Test
@@ -87,6 +110,7 @@ class DefaultCommitterIT {
             "mapreduce atomic 4",
             "no_extensions atomic 2",
             "hive refused",
+            "outage_after_commit OutcomeUnknownException",
             "own_protocol stock 2",
             "own_protocol_text atomic 2",
             recursiveListingSchemes);

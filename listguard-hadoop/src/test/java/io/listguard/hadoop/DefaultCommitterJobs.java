@@ -65,6 +65,26 @@ public final class DefaultCommitterJobs {
     }
   }
 
+  /** Cannot reach the index once a job has deleted its staging directory. */
+  public static final class OutageAfterCommitFileSystem extends ListGuardFileSystem {
+    private static volatile boolean outageStarted;
+
+    @Override
+    public boolean delete(Path path, boolean recursive) throws IOException {
+      boolean deleted = super.delete(path, recursive);
+      outageStarted = path.getName().startsWith("_temporary-");
+      return deleted;
+    }
+
+    @Override
+    public String toClientPath(Path path) {
+      if (outageStarted) {
+        getClient().close();
+      }
+      return super.toClientPath(path);
+    }
+  }
+
   private DefaultCommitterJobs(SparkSession spark) {
     this.spark = spark;
   }
@@ -116,6 +136,7 @@ public final class DefaultCommitterJobs {
     runWrite("mapreduce", "text", this::runMapReduce);
     runWrite("no_extensions", "parquet", this::writeWithoutExtensions);
     forceProtocolForHive();
+    insertBeforeOutage();
 
     spark
         .conf()
@@ -133,6 +154,18 @@ public final class DefaultCommitterJobs {
       var unused = new AtomicCommitProtocol("job", directory + "/.hive-staging/-ext-10000", false);
     } catch (UnsupportedOperationException e) {
       System.out.println("hive refused");
+    }
+  }
+
+  private void insertBeforeOutage() {
+    SparkSession session = spark.newSession();
+    session.conf().set("fs.listguard.impl", OutageAfterCommitFileSystem.class.getName());
+    session.conf().set("fs.listguard.impl.disable.cache", "true");
+    session.sql("CREATE TABLE outage (id INT) USING json");
+    try {
+      session.sql("INSERT INTO outage VALUES (1)");
+    } catch (Exception e) {
+      System.out.println("outage_after_commit " + e.getClass().getSimpleName());
     }
   }
 

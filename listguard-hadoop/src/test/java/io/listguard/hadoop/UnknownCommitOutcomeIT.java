@@ -46,6 +46,21 @@ class UnknownCommitOutcomeIT {
   }
 
   @Test
+  void commitOutlastsAnOutageBeforeItsBatch() throws IOException {
+    CommitterJob job = prepareAppend("new");
+    var remainingCount = new AtomicInteger(20);
+    InterceptedFileSystem.interceptor =
+        (request, send) ->
+            remainingCount.getAndDecrement() > 0
+                ? createFailure(ErrorCode.UNAVAILABLE)
+                : send.get();
+
+    job.commitJob();
+
+    assertThat(listFiles(table)).containsExactly("_SUCCESS", "new", "old");
+  }
+
+  @Test
   void markerTellsTheOutcomeAfterALongerOutage() throws IOException {
     CommitterJob job = prepareAppend("new");
     startOutageAfterBatch(Integer.MAX_VALUE);

@@ -22,6 +22,7 @@ import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
+import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.AdmissionControl;
@@ -34,6 +35,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -47,7 +49,7 @@ public final class IndexServices implements AutoCloseable {
   private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
   private final long incarnation;
-  private final String bucket;
+  private final Map<String, String> storeSettings;
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
@@ -68,7 +70,7 @@ public final class IndexServices implements AutoCloseable {
       ObjectStore store,
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
-    bucket = settings.getTexts(List.of(S3Config.BUCKET)).getOrDefault(S3Config.BUCKET.key(), "");
+    storeSettings = settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT));
     TransactionConfig transactionConfig = createTransactionConfig(settings, nodeIds);
     transactions = new TransactionService(scheduler, transactionConfig, peers);
     for (int partition = 0; partition < transactions.getIndex().getPartitionCount(); partition++) {
@@ -151,7 +153,11 @@ public final class IndexServices implements AutoCloseable {
     return new EnvelopeHandler(
         incarnation,
         transactions.getIndex()::getLatestTimestamp,
-        new BucketValidator(bucket, filters.apply(this::dispatchRequest)));
+        new BucketValidator(
+            storeSettings.getOrDefault(S3Config.BUCKET.key(), ""),
+            storeSettings.getOrDefault(S3Config.ENDPOINT.key(), ""),
+            OwnershipObjects.formatKey(incarnation),
+            filters.apply(this::dispatchRequest)));
   }
 
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(

@@ -56,14 +56,14 @@ final class MarkedBatch {
       try {
         applyDespiteConflicts(planner);
         return;
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         mayBeInFlight |= e instanceof OutcomeUnknownException;
-        if (!mayBeInFlight) {
-          throw e;
-        }
         if (attempt == MAX_UNANSWERED_ATTEMPTS
             || !hasCode(e, UNANSWERED_CODES)
             || Thread.currentThread().isInterrupted()) {
+          if (!mayBeInFlight) {
+            throw e;
+          }
           throw new OutcomeUnknownException(
               "The commit may have been applied. It was if %s exists."
                   .formatted(marker.destination()),
@@ -117,7 +117,7 @@ final class MarkedBatch {
     }
   }
 
-  private static boolean hasCode(IOException failure, Set<ErrorCode> codes) {
+  private static boolean hasCode(Exception failure, Set<ErrorCode> codes) {
     return failure instanceof ListGuardException e && codes.contains(e.getCode());
   }
 }

@@ -133,6 +133,12 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   }
 
   @Override
+  public synchronized void commitJob(JobContext context) throws IOException {
+    super.commitJob(context);
+    PublishedQuery.markPublished();
+  }
+
+  @Override
   protected CommitRules getRules(JobContext context) throws IOException {
     Set<Partition> partitions = listPartitions();
     checkCatalog(partitions);

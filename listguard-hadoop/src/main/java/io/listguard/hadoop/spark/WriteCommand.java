@@ -28,6 +28,7 @@ import scala.Option;
  * neither the save mode nor the static partitions, so they are read from the running query.
  */
 record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session) {
+  static final String ROOT_EXECUTION_KEY = "spark.sql.execution.root.id";
 
   /** Returns several commands for a multi-insert, and none for a writer of another kind. */
   static List<WriteCommand> findRunning(Path output) {
@@ -71,7 +72,7 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
    * own mode is, and adds the table to the catalog afterwards.
    */
   Optional<CreateDataSourceTableAsSelectCommand> findTableCreation() {
-    Long rootId = getExecutionId("spark.sql.execution.root.id");
+    Long rootId = getExecutionId(ROOT_EXECUTION_KEY);
     Long id = getExecutionId(SQLExecution.EXECUTION_ID_KEY());
     if (rootId == null || id == null || plan.catalogTable().isDefined()) {
       return Optional.empty();
