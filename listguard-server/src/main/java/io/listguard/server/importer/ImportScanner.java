@@ -354,7 +354,7 @@ public record ImportScanner(
           .findUnreferenced(children.keySet().stream().map(name -> prefix + name).toList())
           .thenCompose(
               keys ->
-                  requireReferencedNamesHidden(children, Set.copyOf(keys), batch)
+                  deferReferencedNames(children, Set.copyOf(keys), batch)
                       .thenCompose(unused -> probe.observeNames(prefix, keys)))
           .thenAccept(
               observation ->
@@ -364,21 +364,25 @@ public record ImportScanner(
     }
 
     /**
-     * Ends this run with a {@link ConflictException} if a referenced name may also have a direct
-     * write, which can be added only when the earlier directory's objects are gone.
+     * Defers the import of a referenced name that may also have a direct write. A deferred import
+     * ends its run with a {@link ConflictException} until the earlier directory's objects are gone.
      */
-    private CompletableFuture<Void> requireReferencedNamesHidden(
+    private CompletableFuture<Void> deferReferencedNames(
         Map<String, Entry> children, Set<String> unreferencedKeys, Batch batch) {
       Map<String, Entry> referenced =
           new LinkedHashMap<>(
               Maps.filterKeys(children, name -> !unreferencedKeys.contains(prefix + name)));
       return removeFilteredNames(referenced, batch)
-          .thenRun(
-              () -> {
-                if (!referenced.isEmpty()) {
+          .thenCompose(
+              unused -> {
+                if (referenced.isEmpty()) {
+                  return completedFuture(null);
+                }
+                if (DeferredImports.isDeferred(task.build())) {
                   throw new ConflictException(
                       "Work of an earlier directory is pending under '" + prefix + "'");
                 }
+                return DeferredImports.queueImport(recorder, task.build());
               });
     }
 

@@ -271,12 +271,7 @@ public record Importer(
     String prefix = view.getHiddenPrefix();
     return rowFinder
         .isPrefixLocked(prefix)
-        .thenCompose(
-            locked ->
-                locked
-                    ? completedFuture(true)
-                    : new TombstoneCheck(rowFinder, views, scanner.probe(), scanner.filter())
-                        .blocksImport(view, task.getRequestEpochSecond()))
+        .thenCompose(locked -> locked ? completedFuture(true) : checkTombstones(task, view))
         .thenCompose(
             blocked ->
                 blocked
@@ -294,6 +289,28 @@ public record Importer(
                         current ->
                             task.getShallow() ? deleteTask(current) : endImport(current, view))
                     .orElse(completedFuture(null)));
+  }
+
+  /** Returns whether {@code task} must wait for a tombstone, as only a deferred import does. */
+  private CompletableFuture<Boolean> checkTombstones(ImportTask task, DirectoryView view) {
+    return new TombstoneCheck(views, scanner.probe(), scanner.filter())
+        .blocksImport(view, task.getRequestEpochSecond())
+        .thenCompose(
+            blocked ->
+                (blocked && !DeferredImports.isDeferred(task))
+                    ? DeferredImports.queueImport(scanner.recorder(), task)
+                        .thenApply(unused -> false)
+                    : completedFuture(blocked));
+  }
+
+  /** Keeps the imports of different requests from replacing each other's rows. */
+  static long getDiscriminator(ImportTask task) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putLong(task.getDirectoryId())
+        .putLong(task.getRequestEpochSecond())
+        .hash()
+        .asLong();
   }
 
   private CompletableFuture<Void> endImport(StoredRow row, DirectoryView view) {
@@ -339,16 +356,7 @@ public record Importer(
                             named.getSlot().getEntry().getDirectory())
                         : StoreRecords.NO_CUTOFF)
                 .build();
-        // The imports of different requests must not replace each other's rows.
-        long discriminator =
-            table == Table.IMPORT
-                ? Hashing.murmur3_128()
-                    .newHasher()
-                    .putLong(childId)
-                    .putLong(parent.getRequestEpochSecond())
-                    .hash()
-                    .asLong()
-                : childId;
+        long discriminator = table == Table.IMPORT ? getDiscriminator(child) : childId;
         changes.add(
             row,
             transaction ->

@@ -6,15 +6,11 @@ import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
-import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
-import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
-import io.listguard.server.bucket.rows.RowFinder;
-import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.StoreRecords;
@@ -27,11 +23,10 @@ import java.util.stream.Stream;
  * Finds the tombstones for whose prune an import must wait. A scan skips every name that has a
  * slot, so it would miss a direct write that the name's removal did not cover.
  */
-record TombstoneCheck(
-    RowFinder rowFinder, DirectoryViewReader views, StoreProbe probe, StoreFilter filter) {
+record TombstoneCheck(DirectoryViewReader views, StoreProbe probe, StoreFilter filter) {
   /**
    * Returns whether a tombstone of {@code view} hides an object that its removal did not cover, and
-   * that is dated up to {@code requestSecond}. One that needs an operator does not count.
+   * that is dated up to {@code requestSecond}.
    */
   CompletableFuture<Boolean> blocksImport(DirectoryView view, long requestSecond) {
     return views
@@ -39,8 +34,7 @@ record TombstoneCheck(
             view.directory().getId(),
             /* tombstones= */ true,
             page ->
-                findHiding(view.getHiddenPrefix(), page, requestSecond)
-                    .thenCompose(hiding -> haveProblems(view, hiding)))
+                findHiding(view.getHiddenPrefix(), page, requestSecond).thenApply(List::isEmpty))
         .thenApply(complete -> !complete);
   }
 
@@ -79,19 +73,5 @@ record TombstoneCheck(
     return observation.contains(key + "/")
         ? filter.hasVisibleObject(key + "/", StoreRecords.NO_CUTOFF, isUncovered)
         : completedFuture(false);
-  }
-
-  /** Returns whether the task of each of {@code tombstones} has a problem. */
-  private CompletableFuture<Boolean> haveProblems(DirectoryView view, List<NamedSlot> tombstones) {
-    Transaction locator = rowFinder.index().beginBackgroundTransaction();
-    return rowFinder
-        .findRows(
-            tombstones,
-            named -> ReconcilerKeys.locateSlotTask(locator, view.getSlotKey(named.getName())))
-        .thenApply(
-            tasks ->
-                tasks.size() == tombstones.size()
-                    && tasks.values().stream()
-                        .noneMatch(task -> task.parse(SlotTask.parser()).getProblem().isEmpty()));
   }
 }

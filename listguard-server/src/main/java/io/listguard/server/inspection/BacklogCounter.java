@@ -25,6 +25,7 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.importer.DeferredImports;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.SlotKey;
@@ -200,8 +201,13 @@ public record BacklogCounter(
 
     private List<Item> parseItems(WorkQueue queue, StoredRow row) {
       return switch (queue) {
-        case PREFIX_LOCKS, IMPORTS ->
-            List.of(new Item(overlaps(row.parse(ImportTask.parser()).getPrefix())));
+        case PREFIX_LOCKS, IMPORTS -> {
+          ImportTask task = row.parse(ImportTask.parser());
+          yield List.of(
+              new Item(
+                  completedFuture(overlaps(task.getPrefix())),
+                  DeferredImports.describeProblem(task, rowFinder.index().getLatestTimestamp())));
+        }
         case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->
             List.of(new Item(overlaps(row.parse(DirectoryTask.parser()).getPrefix())));
         case SLOT_TASKS -> toItems(ReconcilerKeys.getSlotKey(row), row.parse(SlotTask.parser()));

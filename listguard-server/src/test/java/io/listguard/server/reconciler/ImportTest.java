@@ -214,4 +214,25 @@ class ImportTest {
     fixture.assertConvergesTo(Map.of("c/file", "new"));
     assertThat(fixture.readFile("/c/file")).isEqualTo("new");
   }
+
+  @Test
+  void nameThatNeedsAnOperatorBlocksNoOtherAndIsReported() {
+    contents.putAll(Map.of("t/old/f", "lost", "t/other/f", "other"));
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    runImport(fixture, "/t/old");
+    fixture.bucket.deleteObject("t/old/f");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.renamePath("/t/old", "/archive");
+    fixture.world.runFor(LAG);
+    fixture.bucket.putObject("t/old/new", "new");
+    runImport(fixture, "/t");
+
+    assertThat(fixture.explainPath("/t/other").getIndexState())
+        .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+    assertThat(fixture.getBacklog("/t").getProblemsList())
+        .anyMatch(problem -> problem.startsWith("The import of /t/ lacks"));
+    fixture.deletePath("/archive");
+    fixture.world.runFor(LAG.multipliedBy(60));
+    assertThat(fixture.listKeys()).contains("t/old/new");
+  }
 }
