@@ -10,6 +10,9 @@
 - An unacknowledged DELETE of such an object is not repeated once the store no longer shows the key.
 - Every other request on a key that may have a direct writer follows a HEAD, which can show what LIST does not. That only narrows the window.
 
+`bin/simulate --step 3 2 6000` lost 299 of 95,097 direct writes at the commit before the fix (afa01ee), and 168 of 94,786 with it (706d5c8).
+Two seeds failed before it for other causes, and none with it. `verify faults` was not compared.
+
 **What cannot be fixed.** Take a request that is sent at time T, after the reply, on a store without conditions. In one history nobody writes the key. In the other a producer writes it just before T, and every read is stale for the lag bound.
 All answers up to T are equal. The first history needs the request, or the bucket never converges; the second forbids it. That holds for every T, so a longer delay only moves the window, and was not built.
 
