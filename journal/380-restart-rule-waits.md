@@ -10,7 +10,7 @@ A new replica waited for every target node, because it might be a lost disk. If 
 No later move can have begun then, so the node has nothing to forget. Its next replica of that group starts at once. The first moves to a node that
 has just been added or has rebooted still wait as before.
 
-**Test.** `ReplicationIT.groupServesIfAMemberFailsAsAMoveStarts`. **Cost.** None measured.
+**Test.** `ReplicationIT.groupServesIfAMemberFailsAsAMoveStarts`. **Cost.** Not measured.
 
 ## A reboot while another node is down: open
 

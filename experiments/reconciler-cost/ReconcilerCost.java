@@ -159,7 +159,13 @@ public final class ReconcilerCost {
                   request.getDeleteBuilder().setTarget(target);
                 }
                 return FIXTURE.callWithRetries(
-                    node -> node.namespace().mutate(request.build(), ReconcilerFixture.PRINCIPAL));
+                    node ->
+                        node.namespace()
+                            .mutate(
+                                request.build(),
+                                ReconcilerFixture.PRINCIPAL,
+                                false,
+                                Duration.ofSeconds(15)));
               }));
     }
   }

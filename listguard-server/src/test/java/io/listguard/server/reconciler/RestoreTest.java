@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.UploadLeaseRequest;
+import io.listguard.s3api.S3Operation;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
@@ -197,6 +198,11 @@ class RestoreTest extends RandomWorkloadTestBase {
                 Delete.newBuilder().setTarget(fixture.resolveTarget(path)).setRecursive(true)));
   }
 
+  private long countDeleteRequests() {
+    return fixture.bucket.getRequestCount(S3Operation.DELETE)
+        + fixture.bucket.getRequestCount(S3Operation.DELETE_OBJECTS);
+  }
+
   private void putVisibleObject(String key) {
     fixture.bucket.putObject(key, key);
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
@@ -346,6 +352,50 @@ class RestoreTest extends RandomWorkloadTestBase {
                 .hasMessage("interrupted");
 
     assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("Another command");
+  }
+
+  @Test
+  void aSlowRequestOfTheOldClusterDeletesNothingAfterTheRestore() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    Path file = writeBackup("backup");
+    fixture
+        .bucket
+        .getControl()
+        .configure(Map.of("simulator.slow-body-rate", "1", "simulator.slow-body-delay", "24h"));
+    long earlierDeleteCount = countDeleteRequests();
+    fixture.deletePath("/d/staged");
+    fixture.world.runUntil(() -> countDeleteRequests() > earlierDeleteCount, LAST_REQUEST_DELAY);
+    fixture.bucket.getControl().configure(Map.of("simulator.slow-body-rate", "0"));
+    replaceCluster();
+    restoreBackup(file);
+    Multiset<String> stored = getStoredContents();
+
+    fixture.killCluster();
+    fixture.world.runFor(Duration.ofHours(25));
+    assertThat(getStoredContents()).isEqualTo(stored);
+  }
+
+  @Test
+  @KnownIssue(id = "restore 1", failure = "listed contents after the restore")
+  void aFileThatALaterDirectoryShadowsKeepsAName() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    fixture.renamePath("/d", "/e");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.renamePath("/e/kept", "/e/_tmp.kept");
+    fixture.createDirectory("/e/kept");
+    fixture.putFile("/e/kept/part", "part");
+    fixture.world.runUntil(
+        () -> !fixture.bucket.getControl().listTruth("e/kept/part").isEmpty(),
+        Duration.ofMinutes(5));
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(fixture.listKeys())
+        .map(key -> fixture.readFile("/" + key))
+        .as("listed contents after the restore")
+        .contains("kept");
   }
 
   @Test

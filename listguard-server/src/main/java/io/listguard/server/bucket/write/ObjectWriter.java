@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ public final class ObjectWriter {
   public static final String STAMP_NAME = ClaimStamp.NAME;
 
   private static final int MAX_CONCURRENT_PARTS = 16;
+  private static final int MAX_CONCURRENT_STAGING_DELETES = 128;
   private static final int MAX_DELETE_RETRIES = 4;
   private static final Duration INITIAL_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
@@ -58,6 +60,7 @@ public final class ObjectWriter {
   private final Function<@Nullable Instant, Instant> deadlineLimiter;
   private final long maxSingleCopyBytes;
   private final CopyAttributes attributes;
+  private final ConcurrencyLimiter stagingDeleteLimiter;
   private final MultipartEtagDefect copyDefect = new MultipartEtagDefect();
   private final MultipartEtagDefect deleteDefect = new MultipartEtagDefect();
   private final OptionalCondition putCondition = new OptionalCondition();
@@ -74,6 +77,7 @@ public final class ObjectWriter {
     this.scheduler = scheduler;
     this.store = store;
     this.deadlineLimiter = deadlineLimiter;
+    this.stagingDeleteLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_STAGING_DELETES);
     this.maxSingleCopyBytes = maxSingleCopyBytes;
     this.attributes = new CopyAttributes(store, maxSingleCopyBytes);
   }
@@ -373,7 +377,7 @@ public final class ObjectWriter {
 
   private CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
       List<String> keys, Map<String, ObjectStoreException> failures, int retryCount) {
-    return Futures.call(() -> store.deleteObjects(keys, deadlineLimiter.apply(null)))
+    return sendStagingDeletes(keys)
         .thenCompose(
             failed -> {
               keys.forEach(failures::remove);
@@ -387,5 +391,23 @@ public final class ObjectWriter {
               return Futures.backOff(scheduler, retryCount, INITIAL_DELAY, MAX_DELAY)
                   .thenCompose(unused -> deleteObjects(retried, failures, retryCount + 1));
             });
+  }
+
+  /** A batch has a body, so a store could apply it after its deadline, and after a restore. */
+  private CompletableFuture<Map<String, ObjectStoreException>> sendStagingDeletes(
+      List<String> keys) {
+    Map<String, ObjectStoreException> failures = new ConcurrentSkipListMap<>();
+    return Futures.runAll(
+            keys,
+            key ->
+                Futures.recover(
+                    stagingDeleteLimiter.run(
+                        () -> store.deleteObject(key, deadlineLimiter.apply(null))),
+                    ObjectStoreException.class,
+                    failure -> {
+                      failures.put(key, failure);
+                      return completedFuture(null);
+                    }))
+        .thenApply(unused -> failures);
   }
 }
