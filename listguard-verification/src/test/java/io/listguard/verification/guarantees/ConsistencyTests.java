@@ -139,16 +139,16 @@ abstract class ConsistencyTests extends ClusterTestBase {
   }
 
   @Test
-  void g6MergedListingFailsIfItsSnapshotCannotBeKept() throws IOException {
+  void g6MergedListingKeepsItsSnapshotThroughADelete() throws IOException {
     putExistingObjects("a", "b", "d/e");
     ListOptions options = ListOptions.RECURSIVE.withPageSize(2);
     String token = client.listPage(toPath(""), options).getContinuationToken();
 
     deletePath("d");
 
-    assertNotApplied(
-        ErrorCode.SNAPSHOT_EXPIRED,
-        () -> client.listPage(toPath(""), options.withContinuationToken(token)));
+    assertThat(client.list(toPath(""), options.withContinuationToken(token)).stream())
+        .extracting(ListingEntry::toKey)
+        .containsExactly("d/", "d/e");
   }
 
   @Test
