@@ -29,3 +29,6 @@ All answers up to T are equal. The first history needs the request, or the bucke
 Both `...NoRequestShows...` tests aim at the remaining window, and are expected to fail.
 
 **Cost.** A file's delete in a merged directory waits for up to three index reads, two commits, a HEAD and the DELETE. Open readers of that file fail at once, as on the store itself. The other requests take one more HEAD each. Latency was not measured.
+
+An independent tester (a model) reported the missing grace as a regression. The fix stays, because a failed read is less harmful than a lost write.
+A copy to a staging key before the DELETE, which readers would fall back to, could keep both, and was not built. `DirectWriteLossTest.adoptedFileInAMergedDirectoryKeepsTheDeleteGrace` is expected to fail.

@@ -136,4 +136,11 @@ class DirectWriteLossTest {
     bucket.putObject("d/f", "new");
     assertSurvives("d/f", "new");
   }
+
+  @Test
+  @KnownIssue(id = "review-b 1", failure = "the object that open readers need")
+  void adoptedFileInAMergedDirectoryKeepsTheDeleteGrace() {
+    fixture.deletePath("/d/f");
+    assertThat(bucket.getContents()).as("the object that open readers need").containsKey("d/f");
+  }
 }

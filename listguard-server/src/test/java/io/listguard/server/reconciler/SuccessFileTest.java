@@ -54,4 +54,18 @@ class SuccessFileTest {
     fixture.awaitIdle("/_temporary");
     assertThat(fixture.bucket.getContents()).containsKey("_temporary/_SUCCESS");
   }
+
+  @Test
+  void waitsForAnEarlierUploadThatIsRenamedLater() {
+    fixture.createDirectory("/_temporary");
+    fixture.putFile("/_temporary/part", "rows");
+    fixture.putFile("/_temporary/_SUCCESS", "");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    fixture.renamePath("/_temporary/part", "/_temporary/renamed");
+    fixture.world.runUntil(
+        () -> !fixture.bucket.getControl().listTruth("_temporary/_SUCCESS").isEmpty(),
+        Duration.ofMinutes(5));
+    assertThat(fixture.bucket.getContents())
+        .containsKeys("_temporary/_SUCCESS", "_temporary/renamed");
+  }
 }

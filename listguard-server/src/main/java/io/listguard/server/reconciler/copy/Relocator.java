@@ -304,11 +304,13 @@ public record Relocator(
   }
 
   /**
-   * An import or a copy also gives a slot a new version, so only that of an upload dates its file.
+   * A rename, an import or a copy also gives a slot a new version, so only that of an upload dates
+   * its file.
    */
   private static boolean isUploadAfter(Slot slot, long version) {
     return slot.getVersion() > version
         && slot.getEntry().hasFile()
+        && slot.getEntry().getFile().getRenameEpochSecond() == 0
         && CopyAttributes.isClientUpload(slot.getEntry().getFile());
   }
 
