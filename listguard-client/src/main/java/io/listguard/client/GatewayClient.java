@@ -1,20 +1,29 @@
 package io.listguard.client;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.client.transport.RequestSender.ClusterTime;
 import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.GatewayRequest;
 import io.listguard.protocol.wire.GatewayResponse;
 import io.listguard.protocol.wire.KeyChange;
+import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.PageEnd;
 import io.listguard.protocol.wire.Request;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Sends each kind of {@link GatewayRequest}. Futures fail with a {@link NotAppliedException}. */
+/** The calls that only a gateway needs. Futures fail with a {@link ListGuardException}. */
 public final class GatewayClient {
   private final RequestSender sender;
 
@@ -59,6 +68,71 @@ public final class GatewayClient {
   public CompletableFuture<Long> checkGuard(MutationGuard guard) {
     return sendRequest(GatewayRequest.newBuilder().setCheckGuard(guard))
         .thenApply(GatewayResponse::getCheckedTimestamp);
+  }
+
+  /** Records that a page of the listing with {@code continuationToken} ended at {@code lastKey}. */
+  public CompletableFuture<Void> recordPageEnd(
+      String prefix, String lastKey, String continuationToken) {
+    ListContinuation token;
+    try {
+      token = ListContinuation.parseFrom(Base64.getUrlDecoder().decode(continuationToken));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("continuationToken is malformed", e);
+    }
+    var end =
+        PageEnd.newBuilder()
+            .setPrefix(prefix)
+            .setLastKey(lastKey)
+            .setSnapshotTimestamp(token.getTimestamp());
+    return sendRequest(GatewayRequest.newBuilder().setRecordPageEnd(end)).thenRun(() -> {});
+  }
+
+  /**
+   * Fails with {@code SNAPSHOT_EXPIRED} if a rename has crossed a recent page end at {@code
+   * lastKey}.
+   */
+  public CompletableFuture<Void> checkPageEnd(String prefix, String lastKey) {
+    var end = PageEnd.newBuilder().setPrefix(prefix).setLastKey(lastKey);
+    return sendRequest(GatewayRequest.newBuilder().setCheckPageEnd(end)).thenRun(() -> {});
+  }
+
+  /** Returns when {@code path} or one of its ancestors was last renamed, or the epoch. */
+  public CompletableFuture<Instant> findRenameTime(NamespacePath path) {
+    var namespace = new NamespaceClient(sender);
+    List<NamespacePath> paths =
+        IntStream.rangeClosed(1, path.getNames().size()).mapToObj(path::getAncestor).toList();
+    return Calls.start(
+        () ->
+            Futures.mapAll(paths, namespace::lookup)
+                .thenApply(
+                    entries ->
+                        Instant.ofEpochMilli(
+                            entries.stream()
+                                .mapToLong(Entry::getRenameTimeMillis)
+                                .max()
+                                .orElse(0))));
+  }
+
+  /**
+   * Deletes the directory at {@code path} if it is empty, has no marker and has {@code
+   * directoryId}.
+   */
+  public CompletableFuture<Void> deleteUnusedDirectory(NamespacePath path, long directoryId) {
+    var conditional =
+        new RequestSender(
+            sender,
+            request -> {
+              if (request.hasMutation()) {
+                request.getMutationBuilder().getDeleteBuilder().setExpectedDirectoryId(directoryId);
+              }
+            });
+    return Calls.start(
+        () ->
+            new NamespaceClient(conditional)
+                .apply(
+                    Mutation.deleteEmptiedDirectory(path.toString(), List.of()),
+                    /* createParents= */ false)
+                .thenRun(() -> {}));
   }
 
   /** Shows earlier guards a put or delete of {@code path} that may have changed no entry. */

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -66,10 +67,17 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   private ListGuardClient(ListGuardClient origin, Consumer<Request.Builder> decorator) {
+    this(origin, decorator, (path, id) -> {});
+  }
+
+  private ListGuardClient(
+      ListGuardClient origin,
+      Consumer<Request.Builder> decorator,
+      ObjLongConsumer<NamespacePath> creationListener) {
     sender = new RequestSender(origin.sender, decorator);
     store = origin.store;
     partSize = origin.partSize;
-    namespace = new NamespaceClient(sender, origin.namespace);
+    namespace = new NamespaceClient(sender, origin.namespace, creationListener);
     listings = new ListingClient(sender, origin.listings);
     creator = new FileCreator(namespace, origin.creator.leases(), store);
     fileContext = origin.fileContext;
@@ -89,6 +97,14 @@ public final class ListGuardClient implements AutoCloseable {
    */
   public ListGuardClient createGuardedView(Supplier<MutationGuard> guards) {
     return new ListGuardClient(this, request -> GatewayClient.addGuard(request, guards));
+  }
+
+  /**
+   * Returns a view that passes the path and id of each directory that it creates to {@code
+   * listener}.
+   */
+  public ListGuardClient createObservedView(ObjLongConsumer<NamespacePath> listener) {
+    return new ListGuardClient(this, request -> {}, listener);
   }
 
   public GatewayClient getGatewayClient() {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -48,18 +49,29 @@ final class NamespaceClient {
   private final RequestSender sender;
   private final Scheduler scheduler;
   private final HandleCache handles;
+  private final ObjLongConsumer<NamespacePath> creationListener;
   private final Map<NamespacePath, PendingCreation> pendingCreations;
 
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
     this.scheduler = sender.getScheduler();
     handles = new HandleCache();
+    creationListener = (path, id) -> {};
     pendingCreations = new ConcurrentHashMap<>();
   }
 
   /** Shares the caches of {@code origin}. */
   NamespaceClient(RequestSender sender, NamespaceClient origin) {
+    this(sender, origin, origin.creationListener);
+  }
+
+  /** {@code creationListener} gets the path and id of each directory that this client creates. */
+  NamespaceClient(
+      RequestSender sender,
+      NamespaceClient origin,
+      ObjLongConsumer<NamespacePath> creationListener) {
     this.sender = sender;
+    this.creationListener = creationListener;
     scheduler = origin.scheduler;
     handles = origin.handles;
     pendingCreations = origin.pendingCreations;
@@ -118,7 +130,12 @@ final class NamespaceClient {
                     new ResolvedDirectory(
                         path,
                         response.getMutation().getCreatedDirectory(),
-                        response.getIncarnation())));
+                        response.getIncarnation())))
+        .thenApply(
+            created -> {
+              creationListener.accept(path, created.handle().getDirectoryId());
+              return created;
+            });
   }
 
   /** Creates the missing directories of {@code path}, with the likelier request first. */

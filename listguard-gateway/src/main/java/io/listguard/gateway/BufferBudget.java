@@ -17,6 +17,10 @@ final class BufferBudget {
     this.limit = limit;
   }
 
+  synchronized boolean isOverHalfFull() {
+    return used > limit / 2;
+  }
+
   /** Changes one buffer's reservation from {@code oldBytes} to {@code newBytes}, or throws. */
   synchronized void resize(long oldBytes, long newBytes) {
     if (newBytes > limit) {

@@ -146,6 +146,11 @@ final class GatewayBucket implements S3Backend {
     budget.resize(oldBytes, newBytes);
   }
 
+  @Override
+  public boolean isMemoryLow() {
+    return budget.isOverHalfFull();
+  }
+
   private RequestGuard createGuard(MutationContext context) {
     return new RequestGuard(client, scheduler, stalls, context, access.user().getTokenId());
   }
@@ -259,6 +264,11 @@ final class GatewayBucket implements S3Backend {
         .thenApply(found -> found.orElseThrow(missing));
   }
 
+  @Override
+  public CompletableFuture<Instant> findRenameTime(String key) {
+    return client.getGatewayClient().findRenameTime(toPath(key));
+  }
+
   private static ObjectHead toDirectoryHead(String key, FileInfo info) {
     Instant modified = Instant.ofEpochSecond(info.modificationTimeMillis() / 1000);
     return new ObjectHead(
@@ -281,7 +291,7 @@ final class GatewayBucket implements S3Backend {
     checkStorageClass(metadata);
     checkDirectoryCondition(key, condition.expectedEtag());
     RequestGuard guard = getGuard(S3Operation.PUT, key, condition);
-    var parents = new MissingParents(client, scheduler, path);
+    var parents = new MissingParents(client, path);
     if (!key.endsWith("/")) {
       CreateOptions options = toOptions(condition, MetadataEncoding.fromRequest(metadata));
       return client
@@ -317,11 +327,8 @@ final class GatewayBucket implements S3Backend {
       MissingParents parents,
       WriteCondition condition) {
     return parents
-        .removeAfterFailure(
-            parents
-                .findMissing()
-                .thenCompose(
-                    unused -> guarded.createMarkerAsync(path.toString(), condition.expectAbsent())))
+        .runWrite(
+            guarded, view -> view.createMarkerAsync(path.toString(), condition.expectAbsent()))
         // The directory may have existed.
         .thenCompose(
             unused ->

@@ -4,38 +4,39 @@ import io.listguard.client.CreateOptions;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.StagedObject;
+import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
 /** The parents that one request creates for a path, and removes again if it fails. */
 final class MissingParents {
   private final ListGuardClient client;
-  private final Executor executor;
   private final NamespacePath path;
-
-  /** The parents up to this depth were not created by this request. */
-  private int minExistingDepth = Integer.MAX_VALUE;
+  private final NavigableMap<Integer, Long> createdIdsByDepth = new ConcurrentSkipListMap<>();
 
   /** {@code client} must have no guard, because the removal may follow a disconnect. */
-  MissingParents(ListGuardClient client, Executor executor, NamespacePath path) {
+  MissingParents(ListGuardClient client, NamespacePath path) {
     this.client = client;
-    this.executor = executor;
     this.path = path;
   }
 
-  /** Calls {@code write}, whose argument says whether it must create the parents. */
-  <T> CompletableFuture<T> runWrite(Function<Boolean, CompletableFuture<T>> write) {
-    CompletableFuture<T> firstAttempt = write.apply(false);
-    return removeAfterFailure(
-        GatewayErrors.isNotFound(firstAttempt)
-            .thenCompose(
-                missing ->
-                    missing
-                        ? findMissing().thenCompose(unused -> write.apply(true))
-                        : firstAttempt));
+  /** Passes {@code write} a view of {@code guarded}, through which it may create the parents. */
+  <T> CompletableFuture<T> runWrite(
+      ListGuardClient guarded, Function<ListGuardClient, CompletableFuture<T>> write) {
+    CompletableFuture<T> result =
+        write.apply(
+            guarded.createObservedView(
+                (directory, id) -> createdIdsByDepth.put(directory.getNames().size(), id)));
+    return result.exceptionallyCompose(
+        failure ->
+            Futures.repeatWhile(this::removeDeepest)
+                .exceptionally(GatewayErrors::throwAfterEffect)
+                .thenCompose(unused -> result));
   }
 
   /** Commits {@code object} through {@code guarded}, and returns the file's ETag. */
@@ -43,47 +44,31 @@ final class MissingParents {
       ListGuardClient guarded, StagedObject object, CreateOptions options) {
     // A file with an expected ETag has its parents.
     return runWrite(
-            createParents ->
-                guarded.commitStagedAsync(
+            guarded,
+            view ->
+                view.commitStagedAsync(
                     path.toString(),
                     object,
-                    createParents && options.expectedEtag() == null
-                        ? options.withParents()
-                        : options))
+                    options.expectedEtag() == null ? options.withParents() : options))
         .thenApply(FileInfo::etag);
   }
 
-  /** Returns whether a parent is missing. The caller may then create it. */
-  CompletableFuture<Boolean> findMissing() {
-    return findExistingDepth(path.getParent())
-        .thenApply(
-            depth -> {
-              minExistingDepth = Math.min(minExistingDepth, depth);
-              return depth < path.getParent().getNames().size();
-            });
-  }
-
-  <T> CompletableFuture<T> removeAfterFailure(CompletableFuture<T> request) {
-    return request.exceptionallyCompose(
-        failure -> {
-          var deletion = new ObjectDeletion(client, executor, minExistingDepth);
-          deletion.addUnusedParents(path);
-          return deletion.deleteAll().thenCompose(unused -> request);
-        });
-  }
-
-  private CompletableFuture<Integer> findExistingDepth(NamespacePath path) {
-    if (path.isRoot()) {
-      return CompletableFuture.completedFuture(0);
+  /** Returns false if no created directory is left. One that another call has used stays. */
+  private CompletableFuture<Boolean> removeDeepest() {
+    Map.Entry<Integer, Long> deepest = createdIdsByDepth.pollLastEntry();
+    if (deepest == null) {
+      return CompletableFuture.completedFuture(false);
     }
-    // An ancestor that the gateway may not read is one that it cannot create or delete either.
     return GatewayErrors.ignore(
-            GatewayErrors.isNotFound(client.lookupAsync(path.toString())),
+            client
+                .getGatewayClient()
+                .deleteUnusedDirectory(path.getAncestor(deepest.getKey()), deepest.getValue())
+                .thenApply(unused -> true),
+            ErrorCode.NOT_FOUND,
+            ErrorCode.NOT_A_DIRECTORY,
+            ErrorCode.DIRECTORY_NOT_EMPTY,
+            ErrorCode.PRECONDITION_FAILED,
             ErrorCode.PERMISSION_DENIED)
-        .thenCompose(
-            missing ->
-                missing.orElse(false)
-                    ? findExistingDepth(path.getParent())
-                    : CompletableFuture.completedFuture(path.getNames().size()));
+        .thenApply(unused -> true);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Utf8;
+import io.listguard.client.GatewayClient;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +67,31 @@ final class ObjectListings {
   static CompletableFuture<ListPage> listPage(ListGuardClient client, ListRequest request) {
     var listing = new ObjectListings(client, request);
     return listing.canMatch()
-        ? Futures.repeatWhile(listing::readIndexPage).thenApply(unused -> listing.buildPage())
+        ? Futures.repeatWhile(listing::readIndexPage)
+            .thenCompose(unused -> listing.guardPageEnds())
+            .thenApply(unused -> listing.buildPage())
         : CompletableFuture.completedFuture(EMPTY);
+  }
+
+  /**
+   * A caller may continue from a page's last key. The check follows the read, so it covers its
+   * snapshot.
+   */
+  private CompletableFuture<Void> guardPageEnds() {
+    GatewayClient index = client.getGatewayClient();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    if (request.continuationToken() == null && !request.startAfter().isEmpty()) {
+      calls.add(
+          index.checkPageEnd(
+              request.prefix(),
+              Objects.requireNonNullElse(
+                  CommonPrefixes.find(request, request.startAfter()), request.startAfter())));
+    }
+    if (truncated) {
+      calls.add(
+          index.recordPageEnd(request.prefix(), lastItem, Objects.requireNonNull(indexToken)));
+    }
+    return Futures.runAll(calls, call -> call);
   }
 
   private String getNamePrefix() {

@@ -37,7 +37,7 @@ final class ObjectRename {
     this.source = GatewayBucket.toPath(sourceKey);
     this.destination = GatewayBucket.toPath(destinationKey);
     this.condition = condition;
-    this.parents = new MissingParents(client, executor, destination);
+    this.parents = new MissingParents(client, destination);
   }
 
   CompletableFuture<Void> renameObject(RequestGuard guard) {
@@ -46,13 +46,15 @@ final class ObjectRename {
             source,
             destination,
             guarded ->
-                parents.removeAfterFailure(
-                    Futures.repeatWhile(
-                        () ->
-                            client
-                                .lookupAsync(source.toString())
-                                .thenAccept(this::checkKind)
-                                .thenCompose(unused -> attemptRename(guarded)))));
+                parents.runWrite(
+                    guarded,
+                    view ->
+                        Futures.repeatWhile(
+                            () ->
+                                client
+                                    .lookupAsync(source.toString())
+                                    .thenAccept(this::checkKind)
+                                    .thenCompose(unused -> attemptRename(view)))));
     // If the source is missing, an earlier attempt may have stopped before it removed the parents.
     return GatewayErrors.isNotFound(result)
         .thenCompose(
@@ -92,14 +94,11 @@ final class ObjectRename {
           .applyAsync(batch.deleteIfMatch(destination.toString(), expectedEtag))
           .thenApply(unused -> false);
     }
+    CompletableFuture<Void> parentCreation =
+        attemptCount == 1
+            ? CompletableFuture.completedFuture(null)
+            : guarded.createDirectoriesAsync(destination.getParent().toString());
     return GatewayErrors.isNotFound(
-        parents
-            .findMissing()
-            .thenCompose(
-                missing ->
-                    missing
-                        ? guarded.createDirectoriesAsync(destination.getParent().toString())
-                        : CompletableFuture.completedFuture(null))
-            .thenCompose(unused -> guarded.applyAsync(batch)));
+        parentCreation.thenCompose(unused -> guarded.applyAsync(batch)));
   }
 }

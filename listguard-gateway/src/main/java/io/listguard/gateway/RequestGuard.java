@@ -15,6 +15,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.s3api.S3Backend.MutationContext;
+import io.listguard.s3api.S3Exception;
 import io.listguard.s3api.S3Operation;
 import java.time.Duration;
 import java.util.Optional;
@@ -56,9 +57,15 @@ final class RequestGuard {
     this.scheduler = scheduler;
     this.context = context;
     this.userId = userId;
+    if (context.age().compareTo(StallMonitor.MAX_DELAY) > 0) {
+      // No timestamp from before the arrival is known any more.
+      throw new S3Exception(
+          S3Exception.Code.SERVICE_UNAVAILABLE,
+          "The request waited too long for its authentication; repeat it");
+    }
     ClusterTime knownTime = index.getKnownTime();
     long deadline = scheduler.nanoTime() + StallMonitor.MAX_DELAY.minus(context.age()).toNanos();
-    ClusterTime timeBeforeStall = stalls.getTimeBeforeStall();
+    ClusterTime timeBeforeStall = stalls.getTimeBeforeStall(context.age());
     arrival =
         timeBeforeStall != null
             ? completedFuture(new Arrival(timeBeforeStall, /* exact= */ false))
@@ -113,7 +120,7 @@ final class RequestGuard {
   }
 
   private boolean isUnconditionalPut() {
-    return context.operation() == S3Operation.PUT
+    return context.operation() != S3Operation.COMPLETE_UPLOAD
         && !context.conditional()
         && !context.key().endsWith("/");
   }

@@ -117,7 +117,7 @@ final class StagedUploads {
     var hasher = Hashing.sha256().newHasher().putString(id.staged().key(), UTF_8);
     parts.forEach(part -> hasher.putInt(part.partNumber()).putString(part.etag(), UTF_8));
     long token = hasher.hash().asLong();
-    var parents = new MissingParents(client, scheduler, path);
+    var parents = new MissingParents(client, path);
     CompletableFuture<String> committed =
         guard.applyWrite(
             path,

@@ -51,18 +51,21 @@ final class StallMonitor {
     if (now - tickNanos > MAX_DELAY.toNanos()) {
       stallEndNanos = now;
       timeBeforeStall = timeBeforeStall == null ? tickTime : timeBeforeStall;
-    } else if (now - stallEndNanos > MAX_DELAY.toNanos()) {
+    } else if (now - stallEndNanos > 2 * MAX_DELAY.toNanos()) {
       timeBeforeStall = null;
     }
     tickNanos = now;
     tickTime = index.getKnownTime();
   }
 
-  /** Returns a timestamp from before the pause that has just ended, or null if none has. */
-  synchronized @Nullable ClusterTime getTimeBeforeStall() {
+  /**
+   * Returns a timestamp from before the pause that had just ended {@code age} ago, or null. {@code
+   * age} is at most {@link #MAX_DELAY}.
+   */
+  synchronized @Nullable ClusterTime getTimeBeforeStall(Duration age) {
     if (tickTime != null) {
       recordTick();
     }
-    return timeBeforeStall;
+    return tickNanos - stallEndNanos > MAX_DELAY.plus(age).toNanos() ? null : timeBeforeStall;
   }
 }

@@ -117,6 +117,19 @@ class EmptyParentsTest {
     assertThat(namespace.paths).containsExactly("/c");
   }
 
+  @Test
+  void failedRenameKeepsAParentThatAnotherClientCreated() {
+    namespace.interceptor =
+        mutation -> {
+          if (mutation.hasCreateDirectory()) {
+            namespace.paths.add("/c");
+            throw new RequestException(ErrorCode.CONCURRENT_CHANGE, "/c/file");
+          }
+        };
+    assertFailure(renameFile(), S3Exception.Code.SERVICE_UNAVAILABLE);
+    assertThat(namespace.paths).contains("/c");
+  }
+
   private void refuseDeletes(String path, ErrorCode code) {
     namespace.interceptor =
         mutation -> {

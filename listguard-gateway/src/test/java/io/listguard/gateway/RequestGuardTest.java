@@ -95,6 +95,14 @@ class RequestGuardTest {
   }
 
   @Test
+  void requestThatWaitedForItsAuthenticationIsRefused() {
+    var context =
+        new MutationContext(S3Operation.PUT, "file", false, "", Duration.ofSeconds(4), end);
+    assertThatThrownBy(() -> commitFile(new RequestGuard(client, process, stalls, context, "")))
+        .hasMessageContaining("waited too long");
+  }
+
+  @Test
   void supersededPutSucceeds() {
     namespace.interceptor =
         mutation -> {

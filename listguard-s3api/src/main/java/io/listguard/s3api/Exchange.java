@@ -47,12 +47,7 @@ final class Exchange {
         operation.isMutation()
             ? backend.beginMutation(
                 new S3Backend.MutationContext(
-                    operation,
-                    request.key(),
-                    !request.getWriteCondition().equals(S3Backend.WriteCondition.NONE),
-                    request.getRetryId(),
-                    age,
-                    end))
+                    operation, request.key(), isConditional(), request.getRetryId(), age, end))
             : backend;
     this.reservation = new BufferReservation(backend);
     checkKeyLength();
@@ -80,6 +75,13 @@ final class Exchange {
           S3Exception.Code.MISSING_CONTENT_LENGTH,
           "The request has neither Content-Length nor a chunked Transfer-Encoding");
     }
+  }
+
+  private boolean isConditional() {
+    return !request.getWriteCondition().equals(S3Backend.WriteCondition.NONE)
+        || request
+            .getPathHeader("x-amz-copy-source")
+            .equals(request.bucket() + "/" + request.key());
   }
 
   private boolean isStreamed() {
@@ -156,6 +158,7 @@ final class Exchange {
           response.source == null
               ? response.document.length
               : Math.min(response.range.length(), RangeTransfer.READ_BYTES));
+      response.isMemoryLow = backend::isMemoryLow;
       response.bufferRelease = responseReservation::releaseMemory;
     }
     return response;

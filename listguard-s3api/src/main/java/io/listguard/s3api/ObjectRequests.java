@@ -9,6 +9,7 @@ import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.s3.XmlElement;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
@@ -17,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that address one object. */
 final class ObjectRequests {
+  private record Source(S3Backend.ObjectReader reader, Instant renameTime) {
+    /** A rename counts, unless the caller sends the object's own date and so has seen it. */
+    boolean isModifiedSince(long millis) {
+      long modifiedMillis = reader.getHead().summary().lastModified().toEpochMilli();
+      return modifiedMillis > millis
+          || (modifiedMillis < millis && renameTime.toEpochMilli() >= millis);
+    }
+  }
+
   private final S3Backend backend;
 
   ObjectRequests(S3Backend backend) {
@@ -24,12 +34,12 @@ final class ObjectRequests {
   }
 
   CompletableFuture<S3Response> getObject(RequestHead request, boolean headOnly) {
-    return backend
-        .openReader(request.key(), headOnly)
+    return openSource(request.key(), headOnly, request.headers(), "")
         .thenApply(
-            reader -> {
+            source -> {
+              S3Backend.ObjectReader reader = source.reader();
               ObjectSummary object = reader.getHead().summary();
-              boolean modified = checkConditions(request.headers(), "", object);
+              boolean modified = checkConditions(request.headers(), "", source);
               ByteRange range = modified ? selectRange(request, object) : null;
               var response = new S3Response(!modified ? 304 : range == null ? 200 : 206);
               response.range = range == null ? new ByteRange(0, object.size()) : range;
@@ -56,6 +66,20 @@ final class ObjectRequests {
               }
               return response;
             });
+  }
+
+  private CompletableFuture<Source> openSource(
+      String key, boolean headOnly, HttpHeaders headers, String prefix) {
+    boolean hasDateCondition =
+        headers.contains(prefix + "if-modified-since")
+            || headers.contains(prefix + "if-unmodified-since");
+    return backend
+        .openReader(key, headOnly)
+        .thenCompose(
+            reader ->
+                hasDateCondition
+                    ? backend.findRenameTime(key).thenApply(time -> new Source(reader, time))
+                    : CompletableFuture.completedFuture(new Source(reader, Instant.EPOCH)));
   }
 
   /** Returns null for the whole object. */
@@ -103,19 +127,20 @@ final class ObjectRequests {
   }
 
   /** Throws if If-Match or If-Unmodified-Since fails, and returns false for "not modified". */
-  private static boolean checkConditions(HttpHeaders headers, String prefix, ObjectSummary object) {
-    long modifiedMillis = object.lastModified().toEpochMilli();
+  private static boolean checkConditions(HttpHeaders headers, String prefix, Source source) {
+    ObjectSummary object = source.reader().getHead().summary();
     String match = headers.get(prefix + "if-match");
     if (match != null
         ? !matchesEtag(match, object)
-        : modifiedMillis > parseDate(headers, prefix + "if-unmodified-since", Long.MAX_VALUE)) {
+        : source.isModifiedSince(
+            parseDate(headers, prefix + "if-unmodified-since", Long.MAX_VALUE))) {
       throw new S3Exception(
           S3Exception.Code.PRECONDITION_FAILED, "A precondition does not hold for " + object.key());
     }
     String noneMatch = headers.get(prefix + "if-none-match");
     return noneMatch != null
         ? !matchesEtag(noneMatch, object)
-        : modifiedMillis > parseDate(headers, prefix + "if-modified-since", Long.MIN_VALUE);
+        : source.isModifiedSince(parseDate(headers, prefix + "if-modified-since", Long.MIN_VALUE));
   }
 
   /** HTTP says to ignore a malformed date. */
@@ -152,14 +177,14 @@ final class ObjectRequests {
           S3Exception.Code.INVALID_REQUEST,
           "A copy of " + sourceKey + " onto itself must change an attribute");
     }
-    return backend
-        .openReader(sourceKey, /* headOnly= */ false)
+    return openSource(sourceKey, /* headOnly= */ false, request.headers(), "x-amz-copy-source-")
         .thenCompose(
-            reader -> {
+            opened -> {
+              S3Backend.ObjectReader reader = opened.reader();
               ObjectSummary object = reader.getHead().summary();
               backend.checkCopySource(
                   request.headers().get("x-amz-copy-source-if-match"),
-                  () -> checkSourceConditions(request, object));
+                  () -> checkSourceConditions(request, opened));
               ByteRange range = selectCopyRange(request, object);
               if (range.length() > ObjectStore.MAX_REQUEST_BYTES) {
                 throw new S3Exception(
@@ -177,7 +202,7 @@ final class ObjectRequests {
                     .toResponse(200));
   }
 
-  private static void checkSourceConditions(RequestHead request, ObjectSummary source) {
+  private static void checkSourceConditions(RequestHead request, Source source) {
     if (!checkConditions(request.headers(), "x-amz-copy-source-", source)) {
       throw new S3Exception(
           S3Exception.Code.PRECONDITION_FAILED, "The copy source is not modified");

@@ -62,7 +62,7 @@ public interface S3Backend {
   /**
    * A mutation whose head has arrived.
    *
-   * @param conditional whether it has If-Match or If-None-Match
+   * @param conditional whether it has If-Match or If-None-Match, or copies its key onto itself
    * @param retryId equal in all attempts of one call of the client, or empty if it sent no such id
    * @param age the time since the head arrived
    * @param end completes when the response has been sent or the client has disconnected
@@ -83,6 +83,11 @@ public interface S3Backend {
   /** Changes the memory that one request's buffer takes, or throws if there is too little. */
   default void resizeBuffer(long oldBytes, long newBytes) {}
 
+  /** Returns whether idle downloads must give up their buffers. */
+  default boolean isMemoryLow() {
+    return false;
+  }
+
   /** Returns the clock against which signatures expire. */
   Instant getTime();
 
@@ -99,6 +104,11 @@ public interface S3Backend {
   /** Runs {@code conditions}, which throws if one on the source of a copy is false. */
   default void checkCopySource(@Nullable String expectedEtag, Runnable conditions) {
     conditions.run();
+  }
+
+  /** Returns when a rename last gave the object its key, or the epoch. It kept its date. */
+  default CompletableFuture<Instant> findRenameTime(String key) {
+    return CompletableFuture.completedFuture(Instant.EPOCH);
   }
 
   /** With {@code headOnly}, the caller does not read. */

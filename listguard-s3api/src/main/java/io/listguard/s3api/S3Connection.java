@@ -33,6 +33,8 @@ import java.util.Date;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,8 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private static final LastResultCache<Long, String> DATES =
       new LastResultCache<>(
           second -> DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
+
+  private static final long IDLE_DOWNLOAD_TIMEOUT_SECONDS = 20;
 
   private final Channel channel;
   private final String clientAddress;
@@ -232,7 +236,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
       await(
           response
               .range
-              .transfer(response.source, this::sendContent)
+              .transfer(response.source, bytes -> sendContent(bytes, response.isMemoryLow))
               .whenComplete((unused, failure) -> response.bufferRelease.run()),
           unused -> endResponse(),
           failure -> channel.close());
@@ -246,12 +250,25 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     endResponse();
   }
 
-  private CompletableFuture<Void> sendContent(ByteBuffer bytes) {
+  private CompletableFuture<Void> sendContent(ByteBuffer bytes, BooleanSupplier isMemoryLow) {
+    var idleCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> {
+                  if (isMemoryLow.getAsBoolean()) {
+                    channel.close();
+                  }
+                },
+                IDLE_DOWNLOAD_TIMEOUT_SECONDS,
+                IDLE_DOWNLOAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
     var sent = new CompletableFuture<Void>();
     channel
         .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)))
         .addListener(
             write -> {
+              idleCheck.cancel(false);
               if (write.isSuccess()) {
                 sent.complete(null);
               } else {

@@ -2,6 +2,7 @@ package io.listguard.s3api;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A response whose body is either {@code document} or {@code range} of {@code source}. */
@@ -14,6 +15,8 @@ final class S3Response {
 
   /** Runs once the body has been sent or has failed. */
   Runnable bufferRelease = () -> {};
+
+  BooleanSupplier isMemoryLow = () -> false;
 
   S3Response(int status) {
     this(status, new byte[0]);

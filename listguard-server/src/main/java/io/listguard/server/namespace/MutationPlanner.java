@@ -242,6 +242,11 @@ final class MutationPlanner {
         rename(inputs.getPosition(move.source().path()), destination, move.overwrite());
       }
     }
+    if (!destinations.isEmpty()) {
+      new RenameLog(index)
+          .recordMoves(
+              transaction, transaction.getPartition(destinations.get(0).toSlotKey()), steps);
+    }
     // With the path checks at commit, this also rules out a cycle from concurrent renames.
     for (Position destination : destinations) {
       if (!Collections.disjoint(movedDirectoryIds, destination.parent().pathIds())) {
@@ -256,6 +261,10 @@ final class MutationPlanner {
 
   private void delete(Position position, Delete request) {
     Entry entry = getExisting(position);
+    if (request.getExpectedDirectoryId() != 0
+        && request.getExpectedDirectoryId() != entry.getDirectory().getDirectoryId()) {
+      throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
+    }
     if (request.getMarkerPolicy() == Delete.MarkerPolicy.ANY_MARKER
         && entry.hasDirectory()
         && !inputs.isEmpty(entry.getDirectory())) {
@@ -321,7 +330,7 @@ final class MutationPlanner {
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */
   private Entry markRenamed(Position source, Entry entry, long second) {
-    Entry.Builder renamed = entry.toBuilder();
+    Entry.Builder renamed = entry.toBuilder().setRenameTimeMillis(timeMillis);
     if (entry.hasDirectory()) {
       DirectoryEntry.Builder directory = renamed.getDirectoryBuilder();
       directory

@@ -6,6 +6,7 @@ import io.listguard.protocol.wire.GatewayRequest;
 import io.listguard.protocol.wire.GatewayResponse;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.namespace.GuardChecker;
+import io.listguard.server.namespace.PageEnds;
 import io.listguard.server.namespace.RetryTokens;
 import io.listguard.server.upload.LeaseService;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ public record GatewayService(Index index, LeaseService leases) {
           case CHECK_GUARD ->
               GuardChecker.checkGuard(index, request.getCheckGuard())
                   .thenAccept(response::setCheckedTimestamp);
+          case RECORD_PAGE_END -> new PageEnds(index).recordEnd(request.getRecordPageEnd());
+          case CHECK_PAGE_END -> new PageEnds(index).checkEnd(request.getCheckPageEnd());
           case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());
           case CHECK_STAGING_KEY ->
               leases.checkUnboundKey(request.getCheckStagingKey(), principal, /* revoke= */ false);

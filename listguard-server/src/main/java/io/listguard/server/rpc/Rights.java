@@ -4,9 +4,11 @@ import io.listguard.protocol.Grants;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.GatewayRequest;
 import io.listguard.protocol.wire.Grant;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.PageEnd;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
@@ -56,9 +58,7 @@ public final class Rights {
 
   private static boolean hasNoPath(Request request) {
     return request.getOverlay().hasUploadLease()
-        || (request.hasGateway()
-            && !request.getGateway().hasRecordChange()
-            && !request.getGateway().hasCheckGuard());
+        || (request.hasGateway() && getPaths(request.getGateway()).findAny().isEmpty());
   }
 
   /**
@@ -86,7 +86,11 @@ public final class Rights {
   private static Right getRequiredRight(Request request) {
     return switch (request.getBodyCase()) {
       case LOOKUP, LIST, WATCH_PATH -> Right.RIGHT_READ;
-      case RESOLVE, MUTATION, GATEWAY -> Right.RIGHT_WRITE;
+      case GATEWAY ->
+          request.getGateway().hasRecordPageEnd() || request.getGateway().hasCheckPageEnd()
+              ? Right.RIGHT_READ
+              : Right.RIGHT_WRITE;
+      case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
       case ADMIN ->
           isStatusRequest(request) || request.getAdmin().hasListProtectedPath()
               ? Right.RIGHT_READ
@@ -116,11 +120,7 @@ public final class Rights {
           Stream.concat(
               getTargets(request.getMutation()).map(Target::getPath),
               getPaths(request.getMutation().getGuard()));
-      case GATEWAY ->
-          request.getGateway().hasCheckGuard()
-              ? getPaths(request.getGateway().getCheckGuard())
-              : Stream.of(
-                  hasNoPath(request) ? "/" : request.getGateway().getRecordChange().getPath());
+      case GATEWAY -> hasNoPath(request) ? Stream.of("/") : getPaths(request.getGateway());
       case OVERLAY ->
           Stream.of(
               switch (request.getOverlay().getBodyCase()) {
@@ -144,6 +144,20 @@ public final class Rights {
               });
       case BACKUP, BODY_NOT_SET -> Stream.of("/");
     };
+  }
+
+  private static Stream<String> getPaths(GatewayRequest request) {
+    return switch (request.getBodyCase()) {
+      case RECORD_CHANGE -> Stream.of(request.getRecordChange().getPath());
+      case CHECK_GUARD -> getPaths(request.getCheckGuard());
+      case RECORD_PAGE_END -> Stream.of(getListedPath(request.getRecordPageEnd()));
+      case CHECK_PAGE_END -> Stream.of(getListedPath(request.getCheckPageEnd()));
+      default -> Stream.empty();
+    };
+  }
+
+  private static String getListedPath(PageEnd end) {
+    return "/" + end.getPrefix().substring(0, end.getPrefix().lastIndexOf('/') + 1);
   }
 
   private static Stream<String> getPaths(MutationGuard guard) {
