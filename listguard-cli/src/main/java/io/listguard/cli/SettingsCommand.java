@@ -20,6 +20,7 @@ final class SettingsCommand implements Runnable {
 
             `listguard settings` generates this page. Each process reads one UTF-8 `.properties` file when it
             starts. Relative paths start at that file's directory. Sizes are binary: `1k`, `1KB` and `1KiB` are equal.
+            A key with two different values is an error, and so is a comment after a value.
             """);
     for (ProcessRole role : List.of(ProcessRole.INDEX, ProcessRole.GATEWAY, ProcessRole.STORE)) {
       text.append("\n## `listguard ").append(role.getCommandName()).append("`\n\n");

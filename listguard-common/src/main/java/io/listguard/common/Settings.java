@@ -13,11 +13,13 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The immutable setting values of one process. {@link #get} parses, so call it at start-up. */
 public final class Settings {
@@ -45,12 +47,12 @@ public final class Settings {
    */
   public static Settings load(Path file, Collection<? extends Setting<?>> declarations)
       throws IOException {
-    var properties = new Properties();
     if (Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a directory, not a .properties file");
     }
+    String text;
     try {
-      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+      text = Files.readString(file).replaceFirst("^\uFEFF", "");
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(file + " is not encoded in UTF-8", e);
     }
@@ -58,9 +60,35 @@ public final class Settings {
         new Settings(
             file.toString(),
             file.toAbsolutePath().resolveSibling(""),
-            Maps.fromProperties(properties));
+            parseProperties(file.toString(), text));
     settings.validate(declarations);
     return settings;
+  }
+
+  /** Rejects the mistakes for which {@link Properties} would return an unintended value. */
+  private static Map<String, String> parseProperties(String source, String text)
+      throws IOException {
+    List<String> lines = text.lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      if (lines.get(index).matches("\\s*[^#!\\s].*\\s#.*")) {
+        throw new SettingsException(
+            source,
+            "line " + (index + 1),
+            "a comment needs its own line; in a value, write \\# for a # after a space");
+      }
+    }
+    Map<String, String> values = new TreeMap<>();
+    new Properties() {
+      @Override
+      public synchronized @Nullable Object put(Object key, Object value) {
+        String previous = values.put((String) key, (String) value);
+        if (previous != null && !previous.equals(value)) {
+          throw new SettingsException(source, (String) key, "set twice, with different values");
+        }
+        return previous;
+      }
+    }.load(new StringReader(text));
+    return values;
   }
 
   /** Throws a {@link SettingsException} for an unknown key or a missing or malformed value. */

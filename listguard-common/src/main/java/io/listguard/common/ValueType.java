@@ -94,7 +94,11 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
     try {
       return parser.apply(text.strip());
     } catch (IllegalArgumentException | ArithmeticException e) {
-      throw new IllegalArgumentException("expected " + expectedForm + ", got '" + text + "'", e);
+      // A URL can have a password before its last '@', and the parser's exception repeats the text.
+      String redactedText = text.replaceFirst("(?s)^(\\w+://)?.*@", "$1***@");
+      throw new IllegalArgumentException(
+          "expected " + expectedForm + ", got '" + redactedText + "'",
+          redactedText.equals(text) ? e : null);
     }
   }
 

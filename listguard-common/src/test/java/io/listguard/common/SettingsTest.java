@@ -63,6 +63,28 @@ class SettingsTest {
         .hasMessageStartingWith(directory.resolve("node.properties") + ": " + expectedMessage);
   }
 
+  @Test
+  void rejectsAKeyWithTwoValues() {
+    assertThatThrownBy(() -> loadText("store.lag=10m\nname=a\nstore.lag=90s"))
+        .hasMessageContaining("store.lag: set twice");
+  }
+
+  @Test
+  void rejectsACommentAfterAValue() throws IOException {
+    assertThat(loadText(" # a # comment\nname=a#b \\#c").get(NAME)).isEqualTo("a#b #c");
+    assertThatThrownBy(() -> loadText("count=1\nname=/data # the fast disk"))
+        .hasMessageContaining("line 2: a comment needs its own line");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http://user:sec ret@proxy:1", "user:sec@ret@proxy:1", "ftp://user:sec/ret@proxy:1"})
+  void omitsThePasswordOfAMalformedUrl(String url) {
+    assertThatThrownBy(() -> ValueType.HTTP_URL.parse(url))
+        .hasMessageContaining("@proxy:1")
+        .hasMessageNotContainingAny("sec", "ret")
+        .hasNoCause();
+  }
+
   @Property(seed = "1")
   void formattedDurationParsesToTheSameValue(@ForAll int value, @ForAll boolean inSeconds) {
     Duration duration = inSeconds ? Duration.ofSeconds(value) : Duration.ofNanos(value);
