@@ -86,6 +86,11 @@ final class ClusterCommand {
                     overrides.computeIfAbsent(
                         key, unused -> System.getenv(S3Config.getVariable(key))));
       }
+      if (storeNodeCount == 0 && !LocalCluster.exists(directory)) {
+        // Only the simulator's request duration follows --max-lag.
+        overrides.putIfAbsent(
+            NodeSettings.LONGEST_REQUEST.key(), NodeSettings.LONGEST_REQUEST.defaultText());
+      }
       return createBuilder().setMaxLag(maxLag);
     }
   }
@@ -180,11 +185,6 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (storeHosts.isEmpty()) {
-        // Only the simulator's request duration follows --max-lag.
-        overrides.putIfAbsent(
-            NodeSettings.LONGEST_REQUEST.key(), NodeSettings.LONGEST_REQUEST.defaultText());
-      }
       createClusterBuilder(storeHosts.size())
           .setHosts(ProcessRole.INDEX, indexHosts)
           .setHosts(ProcessRole.STORE, storeHosts)

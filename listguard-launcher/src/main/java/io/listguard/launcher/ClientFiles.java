@@ -3,6 +3,7 @@ package io.listguard.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
 import com.google.common.xml.XmlEscapers;
 import io.listguard.client.HadoopKeys;
 import io.listguard.common.Settings;
@@ -11,6 +12,7 @@ import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,10 +43,10 @@ final class ClientFiles {
         getScheme(node) + NodeSettings.getReachableAddress(node, NodeSettings.HTTP_ADDRESS));
     node.get(TlsSettings.CA_CERTIFICATE)
         .ifPresent(file -> variables.put("LISTGUARD_CA_CERTIFICATE", file.toString()));
-    for (Settings gateway : loadSettings(processes, ProcessRole.GATEWAY)) {
-      variables.putIfAbsent(
-          "LISTGUARD_GATEWAY_ENDPOINT",
-          getScheme(gateway) + ProcessRole.GATEWAY.getListenAddresses(gateway).get(0));
+    for (ClusterProcess process : processes) {
+      if (process.getRole() == ProcessRole.GATEWAY) {
+        variables.putIfAbsent("LISTGUARD_GATEWAY_ENDPOINT", readGatewayEndpoint(process));
+      }
     }
     S3Config store = S3Config.fromSettings(node);
     variables.putAll(store.toEnvironment());
@@ -54,6 +56,17 @@ final class ClientFiles {
       variables.put("AWS_EC2_METADATA_DISABLED", "true");
     }
     return ImmutableMap.copyOf(variables);
+  }
+
+  private static String readGatewayEndpoint(ClusterProcess gateway) throws IOException {
+    Settings settings = gateway.getSettings();
+    HostAndPort address = ProcessRole.GATEWAY.getListenAddresses(settings).get(0);
+    // The directories of earlier versions have no host file.
+    if (NodeSettings.isWildcard(address.getHost()) && Files.exists(gateway.getHostFile())) {
+      String host = Files.readString(gateway.getHostFile()).strip();
+      address = HostAndPort.fromParts(host, address.getPort());
+    }
+    return getScheme(settings) + address;
   }
 
   static String getScheme(Settings settings) {

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Settings;
 import io.listguard.common.SettingsException;
 import io.listguard.common.ValueType;
+import io.listguard.gateway.GatewaySettings;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import java.io.IOException;
@@ -239,7 +240,7 @@ public final class ClusterBuilder {
     Map<ClusterProcess, String> processHosts = new LinkedHashMap<>();
     for (var entry : settings.entrySet()) {
       ClusterProcess process = entry.getKey();
-      String host = hosts.getOrDefault(process.getRole(), List.of()).get(process.getIndex());
+      String host = getHost(process);
       processHosts.put(process, host);
       if (process.getRole() != ProcessRole.STORE
           && entry.getValue().get(TlsSettings.CERTIFICATE).isEmpty()) {
@@ -247,6 +248,10 @@ public final class ClusterBuilder {
       }
     }
     return processHosts;
+  }
+
+  private String getHost(ClusterProcess process) {
+    return hosts.getOrDefault(process.getRole(), List.of()).get(process.getIndex());
   }
 
   private Settings addCertificate(
@@ -275,10 +280,32 @@ public final class ClusterBuilder {
 
   private Map<ClusterProcess, Settings> applyOverrides(Map<ClusterProcess, Settings> settings) {
     overrides.checkKeys(settings.keySet());
+    settings.forEach(
+        (process, base) -> {
+          String secret = overrides.selectValues(process).get(NodeSettings.SECRET.key());
+          if (secret != null && process.getRole() == ProcessRole.INDEX) {
+            overrideGatewayTokens(settings, base, base.with(NodeSettings.SECRET, secret));
+          }
+        });
     Map<ClusterProcess, Settings> result = new LinkedHashMap<>(settings);
     result.replaceAll((process, base) -> base.withAll(overrides.selectValues(process)));
     result.forEach((process, values) -> values.validate(process.getRole().getDeclarations()));
     return result;
+  }
+
+  /** Signs each generated {@code gateway.token} again, with the secret of {@code newNode}. */
+  private void overrideGatewayTokens(
+      Map<ClusterProcess, Settings> settings, Settings oldNode, Settings newNode) {
+    String oldToken = ClusterPlan.createGatewayToken(oldNode.get(NodeSettings.SECRET));
+    String newToken = ClusterPlan.createGatewayToken(newNode.get(NodeSettings.SECRET));
+    settings.forEach(
+        (process, base) -> {
+          if (process.getRole() == ProcessRole.GATEWAY
+              && base.get(GatewaySettings.TOKEN).equals(oldToken)
+              && !overrides.selectValues(process).containsKey(GatewaySettings.TOKEN.key())) {
+            set(process.getName(), GatewaySettings.TOKEN.key(), newToken);
+          }
+        });
   }
 
   private void writeFiles(Map<ClusterProcess, Settings> settings) throws IOException {
@@ -290,6 +317,9 @@ public final class ClusterBuilder {
       Files.createDirectories(process.getDataDirectory());
       if (isNew || !overrides.selectValues(process).isEmpty()) {
         PrivateFiles.writeText(process.getSettingsFile(), entry.getValue().toPropertiesText());
+      }
+      if (isNewCluster && role == ProcessRole.GATEWAY) {
+        Files.writeString(process.getHostFile(), getHost(process) + "\n");
       }
       if (isNew || jvmOptions.containsKey(role)) {
         Files.write(

@@ -138,8 +138,11 @@ final class ClusterPlan {
     return addStoreAccess(base)
         .with(GatewaySettings.ADDRESS, formatAddress(ProcessRole.GATEWAY, index, 0))
         .with(GatewaySettings.ENDPOINTS, endpoints)
-        .with(
-            GatewaySettings.TOKEN, new TokenSigner(clusterSecret).createToken(TokenSigner.GATEWAY));
+        .with(GatewaySettings.TOKEN, createGatewayToken(clusterSecret));
+  }
+
+  static String createGatewayToken(String clusterSecret) {
+    return new TokenSigner(clusterSecret).createToken(TokenSigner.GATEWAY);
   }
 
   private Settings addAccount(Settings base) {

@@ -82,6 +82,11 @@ public final class ClusterProcess {
     return directory.resolve("jvm.options");
   }
 
+  /** Returns the file with a gateway's host, which a wildcard address does not name. */
+  Path getHostFile() {
+    return directory.resolve("host");
+  }
+
   private Path getPidFile() {
     return directory.resolve("pid");
   }

@@ -168,10 +168,14 @@ public final class NodeSettings {
   public static HostAndPort getReachableAddress(Settings settings, Setting<HostAndPort> listener) {
     HostAndPort address = settings.get(listener);
     String host = address.getHost();
-    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
+    if (isWildcard(host)) {
       host = settings.get(PEERS).getOrDefault(settings.get(NODE_ID), address).getHost();
     }
     return HostAndPort.fromParts(host, address.getPort());
+  }
+
+  public static boolean isWildcard(String host) {
+    return InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress();
   }
 
   private static ImmutableSortedMap<Integer, HostAndPort> parsePeers(String text) {
