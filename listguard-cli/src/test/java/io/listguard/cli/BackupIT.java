@@ -102,6 +102,8 @@ class BackupIT {
         assertThatThrownBy(() -> admin.list("/")).hasMessageContaining("Another ListGuard cluster");
         assertThatThrownBy(() -> runCommand(restored, "backup", "bucket:"))
             .hasMessageContaining("Another ListGuard cluster");
+        assertThatThrownBy(() -> runCommand(restored, "status"))
+            .hasMessageContaining("The cluster is unavailable");
         assertThatThrownBy(() -> runCommand(restored, "protect", "--list"))
             .hasMessageContaining("Another ListGuard cluster");
 

@@ -35,8 +35,15 @@ public record StatusCollector(
       Request.newBuilder().setAdmin(AdminRequest.newBuilder().setGetNodeStatus(true)).build();
 
   CompletableFuture<ClusterStatus> getClusterStatus(boolean includeSurvey) {
+    CompletableFuture<Optional<String>> reason =
+        findUnavailableReason()
+            .thenCombine(
+                findFailureReason(
+                    reconciler.checkBucketOwnership(),
+                    "The object store has not answered the verification of the bucket's ownership"),
+                (indexReason, ownershipReason) -> indexReason.or(() -> ownershipReason));
     return Futures.mapAll(peerAddresses.get().keySet(), this::queryNode)
-        .thenCombine(findUnavailableReason(), this::createClusterStatus)
+        .thenCombine(reason, this::createClusterStatus)
         .thenCombine(
             includeSurvey ? findSurvey() : completedFuture(Optional.<WorkSurvey>empty()),
             (status, survey) ->
@@ -76,19 +83,23 @@ public record StatusCollector(
 
   /** Reads from the sequencer and from every partition, and returns why that failed, if it did. */
   CompletableFuture<Optional<String>> findUnavailableReason() {
-    return index
-        .takeTimestamp()
-        .thenCompose(
-            timestamp ->
-                Futures.mapAll(
-                    IntStream.range(0, index.getPartitionCount()).boxed().toList(),
-                    partition ->
-                        index.getRow(partition, Table.HORIZON.newKey().build(), timestamp)))
-        .handle((rows, failure) -> Optional.ofNullable(failure).map(StatusCollector::getMessage))
-        .completeOnTimeout(
-            Optional.of("The sequencer or a partition has no leader with a quorum"),
-            TIMEOUT.toNanos(),
-            TimeUnit.NANOSECONDS);
+    return findFailureReason(
+        index
+            .takeTimestamp()
+            .thenCompose(
+                timestamp ->
+                    Futures.mapAll(
+                        IntStream.range(0, index.getPartitionCount()).boxed().toList(),
+                        partition ->
+                            index.getRow(partition, Table.HORIZON.newKey().build(), timestamp))),
+        "The sequencer or a partition has no leader with a quorum");
+  }
+
+  private static CompletableFuture<Optional<String>> findFailureReason(
+      CompletableFuture<?> check, String timeoutReason) {
+    return check
+        .handle((result, failure) -> Optional.ofNullable(failure).map(StatusCollector::getMessage))
+        .completeOnTimeout(Optional.of(timeoutReason), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private static String getMessage(Throwable failure) {
