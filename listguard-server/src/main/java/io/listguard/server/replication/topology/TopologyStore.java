@@ -42,23 +42,27 @@ public final class TopologyStore {
   private final Consumer<Throwable> failureHandler;
   private volatile Version current;
 
-  /** Reads {@code file}, after creating it from {@code initial} if it does not exist. */
+  /** Reads {@code file}. It follows {@code initial} until the node has data or a later version. */
   public TopologyStore(
       Path file, Topology initial, BooleanSupplier hasData, Consumer<Throwable> failureHandler)
       throws IOException {
     this.hasData = hasData;
     this.failureHandler = failureHandler;
     this.file = file;
-    if (!Files.exists(file)) {
+    if (!Files.exists(file) || (readTopology(file).getVersion() == 0 && !hasData.getAsBoolean())) {
       DurableFiles.writeFile(file, addChecksum(initial).toByteArray());
     }
+    current = new Version(readTopology(file));
+  }
+
+  private static Topology readTopology(Path file) throws IOException {
     try {
       TopologyFile stored = TopologyFile.parseFrom(Files.readAllBytes(file));
       if (!stored.equals(addChecksum(stored.getTopology()))) {
         throw new InvalidProtocolBufferException("Wrong checksum");
       }
       checkWireVersion(stored.getTopology());
-      current = new Version(stored.getTopology());
+      return stored.getTopology();
     } catch (InvalidProtocolBufferException e) {
       throw new IOException(file + " is corrupt", e);
     }
@@ -100,7 +104,7 @@ public final class TopologyStore {
         && (isNewer ? hasData.getAsBoolean() : offered.getVersion() == get().getVersion())) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
-          "The nodes were first started with different peers, %s and %s; a new node needs `node add`"
+          "The nodes were first started with different peers, %s and %s; a new node needs `node add`, and a new cluster needs the same cluster.peers on every node"
               .formatted(get().getFounderIdsList(), offered.getFounderIdsList()));
     }
     if (isNewer) {
