@@ -16,6 +16,7 @@ import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.ReplicaStatus.Role;
+import io.listguard.server.replication.jraft.PeerIds;
 import io.listguard.server.replication.jraft.RpcFactoryAdapter;
 import io.listguard.server.replication.jraft.VerifiedSnapshotStorage;
 import io.listguard.server.replication.log.GroupState;
@@ -307,6 +308,11 @@ final class Replica implements RpcFactoryAdapter.Sender {
       return CompletableFuture.failedFuture(createRefusal());
     }
     if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+      if (getMembers().isMoving() && hasUncommittedRemoval(append, nodeId)) {
+        return CompletableFuture.failedFuture(
+            new RequestException(
+                ErrorCode.UNAVAILABLE, "The removal of node " + nodeId + " is not committed yet"));
+      }
       var lastEntry =
           new LogId(
               append.getPrevLogIndex() + append.getEntriesCount(),
@@ -325,6 +331,24 @@ final class Replica implements RpcFactoryAdapter.Sender {
       stallDetector.recordCall(nodeId, call);
     }
     return call;
+  }
+
+  /**
+   * Returns whether {@code request} has an uncommitted configuration without {@code nodeId}. With
+   * that entry the node could not campaign, and would refuse its vote to the members that lack the
+   * entry and still need that vote.
+   */
+  private static boolean hasUncommittedRemoval(AppendEntriesRequest request, int nodeId) {
+    String peerName = PeerIds.toPeerId(nodeId).toString();
+    return request.getEntriesList().stream()
+        .skip(Math.max(0, request.getCommittedIndex() - request.getPrevLogIndex()))
+        // A new leader knows no commit index, and may need the node to commit its first entry.
+        .filter(entry -> entry.getTerm() == request.getTerm())
+        .anyMatch(
+            entry ->
+                entry.getPeersCount() > 0
+                    && !entry.getPeersList().contains(peerName)
+                    && !entry.getOldPeersList().contains(peerName));
   }
 
   private CompletableFuture<Message> verifySnapshotIfRejected(Message response) {

@@ -13,6 +13,7 @@ import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class RestartRule {
   private final int groupId;
   private final int nodeId;
   private volatile @Nullable LogId requiredEntry;
+  private volatile boolean quorumLost;
 
   RestartRule(HostContext host, int groupId) {
     this.host = host;
@@ -58,15 +60,18 @@ final class RestartRule {
     if (!requiredIds.stream().allMatch(host.peers()::isReachable)) {
       return;
     }
-    Collection<ReplicaState> states =
-        host.peers().queryStates(groupId, requiredIds).join().values();
+    Map<Integer, ReplicaState> statesById = host.peers().queryStates(groupId, requiredIds).join();
+    Collection<ReplicaState> states = statesById.values();
     // Nodes that wait to be added must not found a group among themselves.
     boolean isFounded =
         log.getState(groupId).term() > 0
             || states.stream().anyMatch(state -> state.getTerm() > 0)
             || host.peers().listUnreachableNodes().isEmpty();
+    // This node has by now adopted the topology of each node that it found reachable above.
+    quorumLost = hasLostQuorum(members, statesById);
     // An old disk also has an old topology, so the members must agree on who the members are.
     if (isFounded
+        && !quorumLost
         && states.size() == requiredIds.size()
         && (requiredIds.size() == members.listOthers(nodeId).size() || hasLatestLeader(states))
         && states.stream().allMatch(state -> state.getEpoch() == members.epoch())
@@ -74,6 +79,19 @@ final class RestartRule {
         && members.equals(host.topology().getMembers(groupId))) {
       acceptStates(states);
     }
+  }
+
+  /**
+   * Returns whether a quorum of a group that has had a leader waits with empty logs. Those replicas
+   * may have held every copy of a committed entry.
+   */
+  private boolean hasLostQuorum(Members members, Map<Integer, ReplicaState> statesById) {
+    Set<Integer> emptyIds =
+        Maps.filterValues(statesById, state -> state.getLastIndex() == 0 && !state.getMayVote())
+            .keySet();
+    return host.topology().get().getFoundedGroupIdsList().contains(groupId)
+        && members.hasQuorum(
+            id -> id == nodeId ? log.getState(groupId).lastIndex() == 0 : emptyIds.contains(id));
   }
 
   private List<Integer> listRequiredNodes(Members members) {
@@ -122,6 +140,9 @@ final class RestartRule {
   }
 
   String getWaitReason() {
+    if (quorumLost) {
+      return "a majority of the group's replicas have lost their logs; restore a backup into a new cluster";
+    }
     return (needsStates()
             ? "the disk may be old, so every other replica must report its log"
             : "the log is behind that of another replica")

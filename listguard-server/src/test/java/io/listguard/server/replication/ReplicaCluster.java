@@ -8,6 +8,8 @@ import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Settings;
 import io.listguard.server.replication.log.HighWaterMark;
+import io.listguard.server.replication.proto.Topology;
+import io.listguard.server.replication.proto.TopologyFile;
 import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -247,6 +249,11 @@ final class ReplicaCluster implements AutoCloseable {
 
   List<Path> listLogSegments(int nodeId) throws IOException {
     return MoreFiles.listFiles(getDataDirectory(nodeId).resolve("log")).stream().sorted().toList();
+  }
+
+  Topology readTopology(int nodeId) throws IOException {
+    Path file = getDataDirectory(nodeId).resolve("topology");
+    return TopologyFile.parseFrom(Files.readAllBytes(file)).getTopology();
   }
 
   Path getDataDirectory(int nodeId) {

@@ -46,6 +46,7 @@ final class ReplicaProcess {
   private final PrintStream acknowledgements;
   private final ReplicaHost host;
   private final RejectionDelay rejectionDelay = new RejectionDelay();
+  private final ConfigurationFilter configurationFilter = new ConfigurationFilter();
   private volatile boolean incrementing;
 
   private ReplicaProcess(ReplicationConfig config, Path acknowledgementFile) throws IOException {
@@ -85,6 +86,7 @@ final class ReplicaProcess {
 
   private CompletableFuture<RpcMessage<RaftResponse>> handleRaftRequest(
       Principal principal, RpcMessage<RaftRequest> request) {
+    configurationFilter.checkRequest(request);
     return host.handle(principal, request)
         .thenCompose(reply -> rejectionDelay.delayReply(request, reply));
   }
@@ -107,6 +109,10 @@ final class ReplicaProcess {
       case "hold-rejections" -> runAction(rejectionDelay::holdRejections);
       case "await-rejections" -> rejectionDelay.awaitRejections().thenApply(ignored -> "ok");
       case "release-rejections" -> runAction(rejectionDelay::releaseRejections);
+      case "refuse-configuration" -> runAction(() -> configurationFilter.refuseConfiguration(id));
+      case "accept-configuration" -> runAction(configurationFilter::acceptConfiguration);
+      case "refusal-count" ->
+          completedFuture(String.valueOf(configurationFilter.getRefusalCount()));
       case "roles" ->
           completedFuture(
               host.getStatus().stream().map(status -> status.role().name()).collect(joining(" ")));

@@ -132,7 +132,11 @@ final class ReplicationIT {
       // By their own settings, the three new nodes are the founders of three groups.
       cluster.reservePorts(6);
       restartUnderLoad(cluster, 3, 4, 5);
-      assertThat(cluster.getRoles(3)).containsOnly("RECOVERING");
+      AWAIT.until(
+          () -> {
+            assertThat(cluster.getRoles(3)).isSubsetOf("RECOVERING", "");
+            return cluster.sendRequest(3, "roles").isEmpty();
+          });
       assertThat(cluster.sendRequest(1, "remove 2")).contains("each group needs 3 nodes");
 
       // The coordinator dies while replicas move.
@@ -166,6 +170,18 @@ final class ReplicationIT {
       AWAIT.untilAsserted(
           () -> assertThat(cluster.getRoles(3)).hasSize(GROUP_COUNT).doesNotContain("RECOVERING"));
       assertNothingLost(cluster);
+    }
+  }
+
+  @Test
+  void nodesThatWaitToBeAddedFoundNoGroup() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 0, GROUP_COUNT)) {
+      cluster.reservePorts(6);
+      cluster.startNodes(3, 4, 5);
+
+      AWAIT
+          .during(Duration.ofSeconds(1))
+          .untilAsserted(() -> assertThat(cluster.getRoles(3)).containsOnly("RECOVERING"));
     }
   }
 
@@ -236,6 +252,54 @@ final class ReplicationIT {
       cluster.broadcastRequest("step-down 1");
       cluster.awaitReply("put 1 key value");
       assertThat(cluster.awaitReply("get 1 key").text()).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void groupElectsALeaderIfOneFailsAsAMoveEnds() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, 1)) {
+      cluster.assertReplicasEqual(0);
+      cluster.reservePorts(4);
+      cluster.startNodes(3);
+      cluster.broadcastRequest("refuse-configuration 3");
+      cluster.runRequest(2, "accept-configuration");
+      AWAIT.until(() -> cluster.getRoles(0).contains("LEADER"));
+
+      String request = "replace 2 3 " + cluster.getAddress(3);
+      AWAIT.until(() -> cluster.sendRequest(0, request).contains("incomplete"));
+      // The leader's retries leave node 2 the time to sync whatever it was sent.
+      AWAIT.until(() -> Integer.parseInt(cluster.sendRequest(3, "refusal-count")) > 2);
+      cluster.killNodes(0);
+      cluster.broadcastRequest("accept-configuration");
+
+      cluster.awaitReply("put 0 key value");
+    }
+  }
+
+  @Test
+  void groupThatLostAMajorityOfItsDisksDoesNotServe() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 4, 2)) {
+      // Group 0 is on nodes 0, 1 and 2, and group 1 on nodes 3, 0 and 1.
+      cluster.awaitReply("put 0 key new");
+      cluster.awaitReply("put 1 key old");
+      cluster.assertReplicasEqual(1);
+      AWAIT.until(() -> cluster.readTopology(3).getFoundedGroupIdsCount() == 2);
+      cluster.killNodes(3);
+      cluster.awaitReply("put 1 key new");
+
+      cluster.killNodes(0, 1, 2);
+      for (int nodeId : new int[] {0, 1, 2}) {
+        cluster.eraseDisk(nodeId);
+      }
+      cluster.startNodes(0, 1, 2, 3);
+
+      AWAIT.until(
+          () -> {
+            assertThat(cluster.broadcastRequest("get 0 key")).isEmpty();
+            assertThat(cluster.broadcastRequest("get 1 key")).isEmpty();
+            return cluster.sendRequest(0, "wait-reason 0").contains("lost their logs")
+                && cluster.sendRequest(0, "wait-reason 1").contains("lost their logs");
+          });
     }
   }
 

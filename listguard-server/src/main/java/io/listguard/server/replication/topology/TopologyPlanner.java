@@ -64,6 +64,7 @@ public final class TopologyPlanner {
       Topology current, Map<Integer, NodeState> reachableNodes, Set<Integer> failedIds) {
     var planner = new TopologyPlanner(current, reachableNodes);
     planner.markFailedNodes(failedIds);
+    planner.recordFoundedGroups();
     planner.finishMoves();
     planner.updateNodes();
     planner.raiseWireVersion();
@@ -97,6 +98,17 @@ public final class TopologyPlanner {
         (id, node) ->
             node.setFailed(
                 !reachableNodes.containsKey(id) && (node.getFailed() || failedIds.contains(id))));
+  }
+
+  private void recordFoundedGroups() {
+    for (NodeState node : reachableNodes.values()) {
+      for (int groupId = 0; groupId < node.getLeaderTermsCount(); groupId++) {
+        if (node.getLeaderTerms(groupId) > 0
+            && !topology.getFoundedGroupIdsList().contains(groupId)) {
+          topology.addFoundedGroupIds(groupId);
+        }
+      }
+    }
   }
 
   private void finishMoves() {
