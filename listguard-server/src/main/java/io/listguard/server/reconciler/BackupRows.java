@@ -133,8 +133,9 @@ public final class BackupRows {
   }
 
   /**
-   * Returns whether a prefix lock from before {@code cutoffSecond} remains. A prefix lock is dated
-   * soon after its rename or delete, and later prefix locks must not prolong the wait.
+   * Returns whether a prefix lock from before {@code cutoffSecond} remains. A prefix lock without a
+   * cutoff is dated soon after its rename or delete, and later prefix locks must not prolong the
+   * wait.
    */
   public CompletableFuture<Boolean> hasEarlierPrefixLock(long cutoffSecond) {
     long latestSecond = cutoffSecond + config.getRequestWindow().toSeconds();
@@ -149,7 +150,12 @@ public final class BackupRows {
                     rows -> {
                       found.set(
                           rows.stream()
-                              .map(row -> row.parse(ImportTask.parser()).getRequestEpochSecond())
+                              .map(row -> row.parse(ImportTask.parser()))
+                              .map(
+                                  lock ->
+                                      lock.getCutoffEpochSecond() != 0
+                                          ? lock.getCutoffEpochSecond()
+                                          : lock.getRequestEpochSecond())
                               .anyMatch(
                                   second ->
                                       (second == 0 ? now.getEpochSecond() : second)

@@ -399,6 +399,24 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  void aBackupWaitsForAHoldThatStartsLate() throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of("reconciler.delete-grace-percent", "2000"),
+            bucket -> bucket.putObject("table/part", "p"));
+    fixture.replyDelays.put("putObject", Duration.ofSeconds(30));
+    deleteRecursively("/table");
+    Path file = writeBackup("backup");
+    fixture.replyDelays.clear();
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(differences).map(Difference::kind).containsExactly(Difference.Kind.ORPHANED);
+  }
+
+  @Test
   void aCommandOfWireVersionTwoIsRefused() {
     createFiles();
     connection.wireVersion = 2;
