@@ -5,6 +5,7 @@ import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.client.ListGuardClient;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,13 +98,31 @@ class ConcurrentChangeIT {
   }
 
   @Test
+  void stockCommitterReplacesAFileOrDirectoryOfTheOtherType() throws IOException {
+    for (String name : List.of("name", "name/file", "name")) {
+      createStockJob().setupJob().runTask(0, name).runTask(1, "other").commitJob();
+
+      assertThat(listFiles(parent)).containsExactly("_SUCCESS", name, "other");
+    }
+  }
+
+  @Test
+  void stockCommitterCompletesAJobThatFitsNoBatch() throws IOException {
+    CommitterJob job = createStockJob().setupJob().runTask(0, "a").runTask(1, "b", "c");
+    InterceptedFileSystem.interceptor =
+        (request, send) ->
+            request.getMutation().hasBatch()
+                ? InterceptedFileSystem.createFailure(ErrorCode.LIMIT_EXCEEDED)
+                : send.get();
+
+    job.commitJob();
+
+    assertThat(listFiles(parent)).containsExactly("_SUCCESS", "a", "b", "c");
+  }
+
+  @Test
   void stockCommitterOfVersion1PublishesAllTasksAtOneInstant() throws IOException {
-    var job = new CommitterJob(parent, 1);
-    job.configuration.set(
-        CommitterDefaults.FACTORY_KEY, FileOutputCommitterFactory.class.getName());
-    job.configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
-    job.configuration.set("fs.listguard.impl", InterceptedFileSystem.class.getName());
-    job.configuration.setBoolean("fs.listguard.impl.disable.cache", true);
+    CommitterJob job = createStockJob();
     touch(fileSystem, new Path(parent, "part-0"));
     job.setupJob();
     for (int task = 0; task < 3; task++) {
@@ -131,5 +150,15 @@ class ConcurrentChangeIT {
             "part-0",
             "part-1",
             "part-2");
+  }
+
+  private CommitterJob createStockJob() {
+    var job = new CommitterJob(parent, 1);
+    job.configuration.set(
+        CommitterDefaults.FACTORY_KEY, FileOutputCommitterFactory.class.getName());
+    job.configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 1);
+    job.configuration.set("fs.listguard.impl", InterceptedFileSystem.class.getName());
+    job.configuration.setBoolean("fs.listguard.impl.disable.cache", true);
+    return job;
   }
 }

@@ -103,6 +103,7 @@ class DefaultCommitterIT {
             "summary stock 2",
             "custom_location stock 2",
             "custom_location stock 2",
+            "custom_location stock 2",
             "rdd atomic 2",
             "rdd atomic 2",
             "rdd_dataset atomic 2",

@@ -129,6 +129,7 @@ public final class DefaultCommitterJobs {
     for (String format : List.of("parquet", "json")) {
       runWrite("custom_location", format, path -> overwriteCustomLocation(path, format));
     }
+    runWrite("custom_location", "json", unused -> overwriteCustomLocationDynamically());
     runWrite("rdd", "text", this::saveRdd);
     runWrite("rdd", "text", this::saveRdd);
     runWrite("rdd_dataset", "text", this::saveRddAsDataset);
@@ -200,6 +201,13 @@ public final class DefaultCommitterJobs {
         "CREATE TABLE moved (value STRING, day INT) USING " + format + " PARTITIONED BY (day)");
     spark.sql("ALTER TABLE moved ADD PARTITION (day=1) LOCATION '" + path + "'");
     spark.sql("INSERT OVERWRITE moved PARTITION (day=1) " + selectRows());
+  }
+
+  private void overwriteCustomLocationDynamically() {
+    SparkSession session = spark.newSession();
+    session.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+    session.conf().set(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, "false");
+    session.sql("INSERT OVERWRITE moved SELECT value, 1 FROM (" + selectRows() + ")");
   }
 
   private JavaPairRDD<Integer, String> createRdd() {

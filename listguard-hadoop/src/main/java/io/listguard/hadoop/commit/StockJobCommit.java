@@ -4,13 +4,22 @@ import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.PENDING
 
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
+import io.listguard.client.NotAppliedException;
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
 import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 
 /**
  * Makes the job commit of version 1 of the stock committer one batch, for jobs that offer no choice
@@ -27,6 +36,14 @@ public record StockJobCommit(ListGuardFileSystem fileSystem) {
 
   /** The index's limit on the operations of one batch. */
   private static final int MAX_BATCH_SIZE = 250_000;
+
+  /** A batch has too many bytes, or a file and a directory have the same name. */
+  private static final Set<ErrorCode> UNSUPPORTED_BATCH_CODES =
+      Set.of(
+          ErrorCode.LIMIT_EXCEEDED,
+          ErrorCode.NOT_A_DIRECTORY,
+          ErrorCode.IS_A_DIRECTORY,
+          ErrorCode.ALREADY_EXISTS);
 
   /** Returns whether this listing starts a job commit that fits one batch. */
   public boolean isCommitListing(Path jobPath, PathFilter filter) throws IOException {
@@ -54,13 +71,37 @@ public record StockJobCommit(ListGuardFileSystem fileSystem) {
     String mergedPath = markerPath + "-output";
     var merge = new TreeMerge(client, CommitRules.UPSERT);
     client.createDirectory(mergedPath);
+    Deque<String> remainingPaths = new ArrayDeque<>();
     for (ListingEntry task : client.list(jobPath)) {
       if (!task.name().equals(PENDING_DIR_NAME)) {
-        client.apply(merge.planBatch(new Move(jobPath + "/" + task.name(), mergedPath)));
+        remainingPaths.add(jobPath + "/" + task.name());
       }
     }
     var output = new Move(mergedPath, fileSystem.toClientPath(markerDestination.getParent()));
-    new MarkedBatch(client, new Move(markerPath, markerPath + "-published"))
-        .applyOnce(() -> merge.planBatch(output));
+    try {
+      while (!remainingPaths.isEmpty()) {
+        client.apply(merge.planBatch(new Move(remainingPaths.element(), mergedPath)));
+        remainingPaths.remove();
+      }
+      new MarkedBatch(client, new Move(markerPath, markerPath + "-published"))
+          .applyOnce(() -> merge.planBatch(output));
+    } catch (NotAppliedException e) {
+      if (!UNSUPPORTED_BATCH_CODES.contains(e.getCode())) {
+        throw e;
+      }
+      remainingPaths.addFirst(mergedPath);
+      mergeFileByFile(remainingPaths, markerDestination.getParent());
+    }
+  }
+
+  /** A task commit of version 2 is the stock committer's public way to merge a directory. */
+  private void mergeFileByFile(Iterable<String> sources, Path output) throws IOException {
+    var configuration = new Configuration(fileSystem.getConf());
+    configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 2);
+    var context = new TaskAttemptContextImpl(configuration, new TaskAttemptID());
+    var committer = new FileOutputCommitter(output, context);
+    for (String source : sources) {
+      committer.commitTask(context, fileSystem.makeQualified(new Path(source)));
+    }
   }
 }

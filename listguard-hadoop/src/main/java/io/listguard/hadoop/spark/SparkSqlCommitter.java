@@ -75,7 +75,10 @@ public final class SparkSqlCommitter extends AtomicCommitter {
 
   /** Returns whether this thread runs a command that may change a custom partition location. */
   public static boolean hasCustomLocations(Path outputPath) {
-    return WriteCommand.findRunning(outputPath).stream().anyMatch(WriteCommand::hasCustomLocations);
+    // Spark's own protocol commits a dynamic overwrite to a directory inside the table.
+    Path tablePath =
+        outputPath.getName().startsWith(".spark-staging-") ? outputPath.getParent() : outputPath;
+    return WriteCommand.findRunning(tablePath).stream().anyMatch(WriteCommand::hasCustomLocations);
   }
 
   @Override
