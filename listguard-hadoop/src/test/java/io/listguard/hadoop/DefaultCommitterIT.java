@@ -61,6 +61,7 @@ class DefaultCommitterIT {
     job.setupJob().runTask(0, "part-0", parent + "/table/side");
 
     assertThatCode(job::commitJob).doesNotThrowAnyException();
+    assertThat(listFiles(parent)).containsExactly("table/part-0", "table/side");
   }
 
   @Test
