@@ -217,6 +217,7 @@ final class MutationPlanner {
     DirectoryEntry.Builder directory = entry.getDirectory().toBuilder().setMarkerState(state);
     if (state == MarkerState.MARKER_DELETED && DirectoryIds.isBacked(directory.getDirectoryId())) {
       directory.setMarkerDeletedEpochSecond(listener.estimateStoreTime().latestSecond());
+      transaction.recordRemovalSecond(directory.getMarkerDeletedEpochSecond());
     }
     if (!directory.build().equals(entry.getDirectory())) {
       // Nodes cache a directory's entry until it moves.

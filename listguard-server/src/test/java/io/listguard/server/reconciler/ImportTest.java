@@ -4,9 +4,11 @@ import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,5 +236,37 @@ class ImportTest {
     fixture.deletePath("/archive");
     fixture.world.runFor(LAG.multipliedBy(60));
     assertThat(fixture.listKeys()).contains("t/old/new");
+  }
+
+  @Test
+  @KnownIssue(id = "import 1", failure = "the keys after one import")
+  void oneImportReplacesADirectoryByAFile() {
+    contents.put("t/k/f", "nested");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    runImport(fixture, "/t");
+    fixture.bucket.deleteObject("t/k/f");
+    fixture.bucket.putObject("t/k", "file");
+    runImport(fixture, "/t");
+
+    assertThat(fixture.listKeys()).as("the keys after one import").containsExactly("t/", "t/k");
+  }
+
+  @Test
+  @KnownIssue(id = "K40", failure = "the hidden keys")
+  void importNamesEveryHiddenObject() {
+    contents.putAll(Map.of("t/f", "file", "t//hidden", "hidden"));
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    fixture.deletePath("/t");
+    fixture.createDirectory("/u");
+    fixture.bucket.putObject("u/blocking", "direct");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.putFile("/u/blocking", "client");
+    runImport(fixture, "/");
+
+    var request = OverlayRequest.newBuilder().setGetHiddenObjects("/");
+    assertThat(fixture.sendOverlay(request).getHiddenObjects().getObjectsList())
+        .map(HiddenObject::getKey)
+        .as("the hidden keys")
+        .contains("t//hidden", "u/blocking");
   }
 }

@@ -175,14 +175,15 @@ abstract class ReportedFailureTests extends ClusterTestBase {
 
   @Test
   @DisplayName("12: HADOOP-15999")
-  void directOverwriteFailsReadsUntilImport() throws IOException {
+  void importAdoptsADirectOverwrite() throws IOException {
     putExistingObjects("f");
     importDirectory();
     inspector.putObject(toPath("f"), "longer".getBytes(UTF_8));
-    awaitReadFailure("f");
 
     importDirectory();
 
+    // A read would update the entry by itself.
+    assertThat(client.lookup(toPath("f")).length()).isEqualTo("longer".length());
     assertThat(readFile("f")).isEqualTo("longer");
   }
 

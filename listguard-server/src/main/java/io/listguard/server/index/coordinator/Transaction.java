@@ -148,13 +148,17 @@ public final class Transaction {
     getSlot(slot).setUnrecorded(!DirectoryIds.isBacked(slot.directoryId()));
   }
 
-  /** Returns the latest store date that a tombstone of this transaction covers, or 0. */
+  /** Returns the latest store date that a removal in this transaction covers, or 0. */
   public long getLatestRemovalSecond() {
     return latestRemovalSecond;
   }
 
+  public void recordRemovalSecond(long epochSecond) {
+    latestRemovalSecond = Math.max(latestRemovalSecond, epochSecond);
+  }
+
   public void putTombstone(SlotKey slot, Removal removal) {
-    latestRemovalSecond = Math.max(latestRemovalSecond, removal.getLatestEpochSecond());
+    recordRemovalSecond(removal.getLatestEpochSecond());
     getSlot(slot).setWrite(Slot.newBuilder().setTombstone(true).setRemoval(removal));
   }
 
