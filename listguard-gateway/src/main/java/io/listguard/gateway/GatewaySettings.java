@@ -31,7 +31,7 @@ public final class GatewaySettings {
       Setting.ofSize(
           "gateway.buffer-limit",
           "384MiB",
-          "The memory for uploads in progress. One part may take half of it.");
+          "The memory for requests in progress. One part may take almost half of it.");
 
   public static final Setting<String> BUCKET_OWNER =
       Setting.ofString(
@@ -43,7 +43,7 @@ public final class GatewaySettings {
       Setting.ofString(
           "gateway.access-key",
           "",
-          "The access key id with which S3 clients sign. If empty, they use the store's key pair.");
+          "The access key id with which S3 clients sign. If empty, a loopback address accepts the store's key pair.");
   public static final Setting<String> SECRET_KEY =
       Setting.ofString("gateway.secret-key", "", "The secret of gateway.access-key.");
 

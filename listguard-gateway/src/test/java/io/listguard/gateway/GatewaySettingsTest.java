@@ -14,6 +14,8 @@ class GatewaySettingsTest {
     Settings settings =
         Settings.of("test", Map.of())
             .with(GatewaySettings.ADDRESS, "0.0.0.0:1")
+            .with(S3Config.ENDPOINT, "http://127.0.0.1:1")
+            .with(S3Config.BUCKET, "data")
             .with(S3Config.ACCESS_KEY, "store")
             .with(S3Config.SECRET_KEY, "secret");
     assertThat(GatewaySettings.getClientCredentials(settings)).isEmpty();

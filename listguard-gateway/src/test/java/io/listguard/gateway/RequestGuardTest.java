@@ -103,6 +103,13 @@ class RequestGuardTest {
   }
 
   @Test
+  void copyFromAnotherKeyIsOrderedByArrival() {
+    var context = new MutationContext(S3Operation.COPY, "file", false, "", Duration.ZERO, end);
+    commitFile(new RequestGuard(client, process, stalls, context, ""));
+    assertThat(sentGuards).extracting(MutationGuard::getArrivalTimestamp).containsExactly(1L);
+  }
+
+  @Test
   void supersededPutSucceeds() {
     namespace.interceptor =
         mutation -> {

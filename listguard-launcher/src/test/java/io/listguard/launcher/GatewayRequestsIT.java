@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
+import io.listguard.objectstore.s3.S3Config;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -547,23 +549,30 @@ class GatewayRequestsIT {
   }
 
   @Test
-  void unreadDownloadsFillTheBufferBudget() throws IOException {
+  void unreadDownloadsAreDisconnectedOnceTheyFillTheBudget() throws IOException {
     putText("budget/file", "x".repeat(12 << 20));
     List<RawS3Request> downloads = new ArrayList<>();
     try {
       int status = 200;
       while (status == 200 && downloads.size() <= GatewayFixture.BUFFER_LIMIT_MIB) {
-        downloads.add(new RawS3Request(fixture.cluster(), "GET", "budget/file", Map.of(), 0));
+        downloads.add(
+            new RawS3Request(
+                fixture.cluster(), "GET", "budget/file", Map.of("connection", "close"), 0));
         status = downloads.get(downloads.size() - 1).readStatus();
       }
-      assertThat(status).isEqualTo(503);
+      assertThat(status).isIn(200, 503);
       assertThat(listKeys("budget/")).hasSize(1);
+      assertStatus(200, "PUT", "budget/copy", Map.of("x-amz-copy-source", bucket + "/budget/file"));
+      boolean disconnected = false;
+      for (int i = 0; i < GatewayFixture.BUFFER_LIMIT_MIB / 2 && !disconnected; i++) {
+        disconnected = downloads.get(i).skipBody() < (12 << 20);
+      }
+      assertThat(disconnected).isTrue();
     } finally {
       for (RawS3Request download : downloads) {
         download.close();
       }
     }
-    assertStatus(200, "PUT", "budget/copy", Map.of("x-amz-copy-source", bucket + "/budget/file"));
   }
 
   @ParameterizedTest
@@ -672,14 +681,23 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "K39", failure = "501")
-  void headerOfANewerClientIsAccepted() {
-    assertStatus(200, "PUT", "header/file", Map.of("x-amz-header-without-effect", "1"));
+  @KnownIssue(id = "review-a 3", failure = "status of the marker's put")
+  void markerPutSucceedsBesideItsDelete() throws IOException {
+    try (var put = startRequest("PUT", "toggled/", Map.of("transfer-encoding", "chunked"), -1)) {
+      deleteKey("toggled/");
+      put.sendBytes("0\r\n\r\n".getBytes(UTF_8));
+      assertThat(put.readStatus()).isIn(200, 503).as("status of the marker's put").isEqualTo(200);
+    }
   }
 
   @Test
-  @KnownIssue(id = "K29", failure = "403")
-  void loopbackGatewayRefusesTheStoresKeyPair() {
-    assertStatus(403, "GET", "absent", Map.of());
+  @KnownIssue(id = "K29", failure = "refusal of the store's key pair")
+  void loopbackGatewayRefusesTheStoresKeyPair() throws IOException {
+    S3Config store = S3Config.fromSettings(fixture.cluster().getProcess("index-0").getSettings());
+    try (S3Client client = fixture.connectToGateway(store.accessKey(), store.secretKey())) {
+      assertThat(catchThrowable(client::listBuckets))
+          .as("refusal of the store's key pair")
+          .isNotNull();
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.listguard.objectstore.s3.SignatureV4;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -81,6 +82,11 @@ final class RawS3Request implements AutoCloseable {
   int readStatus() {
     List<String> lines = input.lines().takeWhile(line -> !line.isEmpty()).toList();
     return Integer.parseInt(lines.get(0).split(" ", 3)[1]);
+  }
+
+  /** Discards ASCII text up to the end of the connection, and returns its length. */
+  long skipBody() throws IOException {
+    return input.transferTo(Writer.nullWriter());
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.listguard.server.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -13,12 +15,14 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.KeyChange;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.PageEnd;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +164,39 @@ class MutationGuardTest extends NamespaceFixture<Services> {
         node ->
             node.namespace()
                 .mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));
+  }
+
+  @Test
+  @KnownIssue(id = "K26", failure = "commit of a long stream")
+  void oldStreamMayCreateItsEmptiedParentAgain() {
+    guard.setWrittenPath("/a/b");
+    world.runFor(Duration.ofMinutes(5));
+    var delete =
+        Delete.newBuilder()
+            .setTarget(resolveTarget("/a/b"))
+            .setExpectedKind(Delete.Kind.DIRECTORY)
+            .setMarkerPolicy(Delete.MarkerPolicy.NO_MARKER);
+    applyMutation(MutationRequest.newBuilder().setDelete(delete));
+    createDirectory("/a/b");
+    assertThatCode(this::putGuarded).as("commit of a long stream").doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(id = "K10", failure = "page after a long pause")
+  void renameAcrossAnOldPageEndIsDetected() {
+    var ends = new PageEnds(index);
+    var end =
+        PageEnd.newBuilder()
+            .setLastKey("a/b/file")
+            .setSnapshotTimestamp(guard.getUnchangedSince())
+            .build();
+    world.await(ends.recordEnd(end));
+    renamePath("/a", "/output");
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> world.await(ends.checkEnd(end)));
+    world.runFor(Duration.ofMinutes(3));
+    assertThat(catchThrowable(() -> world.await(ends.checkEnd(end))))
+        .as("page after a long pause")
+        .isNotNull();
   }
 
   private void renewGuard() {
