@@ -10,6 +10,6 @@
 
 `recover` still has no protected paths, and a restore has those of its backup. Like the changes of K14, they exist only in the lost index.
 
-**Test.** `BackupIT` revokes `gateway` after its backup. The tester's script covers the caller's own token.
+**Test.** `BackupIT` revokes one token before its backup and one after it. The tester's script covers the caller's own token.
 
 **Cost.** One object for each revoked token. During a store outage the revocation applies, but the command exits with 3.

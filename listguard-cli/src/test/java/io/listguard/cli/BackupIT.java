@@ -18,7 +18,9 @@ import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.Principal;
 import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +59,8 @@ class BackupIT {
     try (LocalCluster old =
             describeCluster("old").setStoreNodeCount(1).set("cluster.partitions", "3").start();
         var client = ListGuardClient.builder().environment(old.getEnvironment()).build()) {
+      runCommand(old, "token", "revoke", "gateway");
+      runCommand(old, "token", "create", "contractor", "--read", "/");
       String token = runCommand(old, "token", "create", "reader", "--read", "/").strip();
       CompletableFuture<Void> load =
           Futures.repeatWhile(() -> runJob(client).thenApply(unused -> true));
@@ -71,7 +75,12 @@ class BackupIT {
       int laterJob = (finishedJobCount.get() / 4 + 3) * 4;
       awaitCopy(client, laterJob);
       assertThat(load).isNotDone();
-      runCommand(old, "token", "revoke", "gateway");
+      var listTokens = AdminRequest.newBuilder().setListTokens(true).build();
+      for (Principal listed : client.sendAdmin(listTokens, TIMEOUT).getTokens().getActiveList()) {
+        if (listed.getName().equals("contractor")) {
+          runCommand(old, "token", "revoke", listed.getTokenId());
+        }
+      }
       String laterToken =
           runCommand(
                   old,
@@ -99,6 +108,7 @@ class BackupIT {
                   .environment(restored.getEnvironment())
                   .token(laterToken)
                   .build()) {
+        assertThatThrownBy(() -> reader.list("/")).hasMessageContaining("token list");
         assertThatThrownBy(() -> admin.list("/")).hasMessageContaining("Another ListGuard cluster");
         assertThatThrownBy(() -> runCommand(restored, "backup", "bucket:"))
             .hasMessageContaining("Another ListGuard cluster");
@@ -111,7 +121,7 @@ class BackupIT {
             .contains("added " + getOutputPath(laterJob, 0) + "\n");
         assertThat(runCommand(restored, "token", "list"))
             .contains("reader")
-            .doesNotContain("gateway");
+            .doesNotContain("gateway", "contractor");
         assertThatThrownBy(() -> unlisted.list("/")).hasMessageContaining("token list");
         assertThat(runCommand(restored, "protect", "--list")).contains("/table");
         checkFiles(reader, earlierJobCount);

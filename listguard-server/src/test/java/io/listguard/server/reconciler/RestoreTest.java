@@ -490,7 +490,6 @@ class RestoreTest extends RandomWorkloadTestBase {
   void aDeleteThatFollowsTheBackupSurvivesTheRestore() throws IOException {
     createFiles();
     Path file = writeBackup("backup");
-    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
     fixture.deletePath("/d/removed");
     replaceCluster();
     restoreBackup(file);

@@ -193,6 +193,7 @@ final class RestartRuleIT {
     Uninterruptibles.sleepUninterruptibly(ELECTION_TIME);
 
     assertThat(cluster.broadcastRequest("get 0 key")).as("replies after a reboot").isNotEmpty();
+    assertValue(NEW_VALUE);
   }
 
   private void corruptLogEntry(int nodeId, String value) throws IOException {
