@@ -92,6 +92,7 @@ class ProtectedPathsTest {
         () -> cluster.applyMutation(MutationRequest.newBuilder().setRename(replacement)));
     assertProtected(() -> cluster.applyMutation(MutationRequest.newBuilder().setBatch(commit)));
 
+    cluster.createDirectory("/a/table/kept");
     cluster.renamePath("/a/table2", "/a/tab");
     cluster.renamePath("/a/tab", "/a/table/day");
     cluster.deletePath("/a/table/day");
@@ -142,7 +143,7 @@ class ProtectedPathsTest {
 
     assertThat(catchThrowable(() -> cluster.deletePath("/a/table/day")))
         .as("the delete of the only child")
-        .isNotNull();
+        .hasMessageContaining("/a/table is protected");
   }
 
   @Test

@@ -263,6 +263,9 @@ final class DirectWriterWorkload implements Workload {
     List<Request> requests = generateRequests(key);
     if (startRequests(requests, () -> scheduleReactions(key, requests.get(requests.size() - 1)))) {
       remainingCallCount--;
+    } else {
+      // A removal locks its names for seconds, while it waits for its cutoff.
+      scheduleAction(() -> startCall(key));
     }
   }
 
