@@ -266,9 +266,25 @@ public record DirectChanges(
    */
   public CompletableFuture<Map<String, ObjectSummary>> findReplacedSources(
       DirectoryView view, List<String> names) {
+    return findCoveredSources(view, names)
+        .thenApply(
+            sources ->
+                Maps.filterEntries(
+                    sources,
+                    source ->
+                        !matchesEntry(source.getValue(), view.getSlot(source.getKey()))
+                            && !predatesEntry(source.getValue(), view.getSlot(source.getKey()))));
+  }
+
+  /**
+   * Returns the objects at the old keys of the renamed files {@code names} that precede their
+   * rename.
+   */
+  public CompletableFuture<Map<String, ObjectSummary>> findCoveredSources(
+      DirectoryView view, List<String> names) {
     Function<String, String> getSourceKey =
         name -> view.getSlot(name).getEntry().getFile().getObjectKey();
-    Map<String, ObjectSummary> replacements = new ConcurrentSkipListMap<>();
+    Map<String, ObjectSummary> sources = new ConcurrentSkipListMap<>();
     return Futures.runAll(
             Multimaps.index(
                     Collections2.filter(
@@ -286,15 +302,12 @@ public record DirectChanges(
                             ObjectSummary object =
                                 observation.objects().get(getSourceKey.apply(name));
                             Slot slot = view.getSlot(name);
-                            if (object != null
-                                && !matchesEntry(object, slot)
-                                && !predatesEntry(object, slot)
-                                && !followsRename(view, slot, object)) {
-                              replacements.put(name, object);
+                            if (object != null && !followsRename(view, slot, object)) {
+                              sources.put(name, object);
                             }
                           }
                         }))
-        .thenApply(unused -> replacements);
+        .thenApply(unused -> sources);
   }
 
   /** Returns whether {@code object} was written at the old key of a file after its rename. */

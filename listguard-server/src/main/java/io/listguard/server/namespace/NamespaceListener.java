@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.Rename;
 import io.listguard.server.index.coordinator.Transaction;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,11 @@ public interface NamespaceListener extends StoreRecords {
    * {@code timeout}. It never fails.
    */
   default CompletableFuture<Void> finishDeletes(List<Delete> deletes, Duration timeout) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** As {@link #finishDeletes}, for {@code renames} out of merged directories. */
+  default CompletableFuture<Void> finishRenames(List<Rename> renames, Duration timeout) {
     return CompletableFuture.completedFuture(null);
   }
 }

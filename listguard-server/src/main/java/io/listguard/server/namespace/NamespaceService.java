@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.ConflictException;
@@ -170,6 +171,20 @@ public final class NamespaceService {
             : Futures.call(call);
     List<Delete> deletes =
         request.hasDelete() ? List.of(request.getDelete()) : request.getBatch().getDeletesList();
+    List<Rename> renames =
+        request.hasRename() ? List.of(request.getRename()) : request.getBatch().getRenamesList();
+    if (!renames.isEmpty()) {
+      applied =
+          applied.thenCompose(
+              response ->
+                  response.getCutoffEpochSecond() == 0
+                      ? CompletableFuture.completedFuture(response)
+                      : listener
+                          .finishRenames(
+                              renames,
+                              conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                          .thenApply(unused -> response));
+    }
     return deletes.isEmpty()
         ? applied
         : applied.thenCompose(

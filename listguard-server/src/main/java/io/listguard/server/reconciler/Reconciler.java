@@ -57,6 +57,7 @@ import io.listguard.server.reconciler.claim.UploadFence;
 import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
 import io.listguard.server.reconciler.copy.MovedDirectoryWalker;
 import io.listguard.server.reconciler.copy.Relocator;
+import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.reconciler.delete.DirectoryPurger;
 import io.listguard.server.reconciler.delete.UnlistedDeleter;
@@ -208,6 +209,13 @@ public final class Reconciler implements AutoCloseable {
     var sender =
         new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
     // Its sender has its own permits, so that no client waits behind the backlog.
+    listener.copier =
+        new RenamedSourceCopier(
+            recorder,
+            views,
+            ownership,
+            monitor,
+            new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
     listener.deleter =
         new AdoptedObjectDeleter(
             recorder,

@@ -8,6 +8,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.Rename;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.marker.MarkerFinder;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
@@ -28,6 +29,7 @@ import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
+import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -49,6 +51,8 @@ public final class ReconcilerListener implements NamespaceListener {
 
   /** Null until the reconciler has started. */
   volatile @Nullable AdoptedObjectDeleter deleter;
+
+  volatile @Nullable RenamedSourceCopier copier;
 
   /** {@code store} should retry transient failures for a few seconds. */
   public ReconcilerListener(
@@ -120,5 +124,13 @@ public final class ReconcilerListener implements NamespaceListener {
     return started == null
         ? CompletableFuture.completedFuture(null)
         : started.deleteObjects(deletes, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishRenames(List<Rename> renames, Duration timeout) {
+    RenamedSourceCopier started = copier;
+    return started == null
+        ? CompletableFuture.completedFuture(null)
+        : started.copySources(renames, timeout);
   }
 }

@@ -441,6 +441,20 @@ class DirectWriterTest {
   }
 
   @Test
+  void renamedFilesOutlastTheirDirectlyDestroyedSources() {
+    addObjects("replaced", "deleted");
+    Map<String, String> original = bucket.getContents();
+    fixture.renamePath("/replaced", "/a");
+    fixture.renamePath("/deleted", "/b");
+    fixture.world.runFor(CONCURRENCY_WINDOW);
+    bucket.putObject("replaced", "later");
+    bucket.deleteObject("deleted");
+
+    fixture.assertConvergesTo(
+        Map.of("a", original.get("replaced"), "b", original.get("deleted"), "replaced", "later"));
+  }
+
+  @Test
   void fsckRemovesARenamedFileWhoseSourceWasDestroyedDirectly() {
     var slow =
         new ReconcilerFixture(
@@ -449,6 +463,9 @@ class DirectWriterTest {
             Map.of("reconciler.copy-delay-percent", "400"),
             store -> List.of("replaced", "deleted").forEach(key -> store.putObject(key, "old")));
     slow.world.runFor(LAG.multipliedBy(2));
+    // A rename in an imported directory makes no early copy.
+    slow.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    slow.awaitIdle("/");
     slow.renamePath("/replaced", "/a");
     slow.renamePath("/deleted", "/b");
     slow.world.runFor(CONCURRENCY_WINDOW);

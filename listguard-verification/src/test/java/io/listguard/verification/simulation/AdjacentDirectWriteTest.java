@@ -83,6 +83,17 @@ class AdjacentDirectWriteTest {
 
   @Test
   @KnownIssue(id = "K3", failure = "the renamed file")
+  void fileOfARenamedDirectorySurvivesTheReuseOfItsOldKey() {
+    world.await(client.renameAsync("/staging", "/output"));
+    bucket.putObject("staging/first", "second job");
+    world.runFor(LAG.multipliedBy(30));
+
+    assertThat(bucket.getContents())
+        .as("the renamed file")
+        .containsEntry("output/first", "first job");
+  }
+
+  @Test
   void renamedFileSurvivesTheReuseOfItsOldKey() {
     world.await(client.renameAsync("/staging/first", "/result"));
     bucket.putObject("staging/first", "second job");

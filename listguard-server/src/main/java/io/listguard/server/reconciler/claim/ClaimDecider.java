@@ -74,6 +74,7 @@ public record ClaimDecider(
           var resolution = new Resolution(view);
           return resolution
               .readSources(observations)
+              .thenCompose(unused -> resolution.readFallbackSources(observations))
               .thenCompose(unused -> resolution.checkCopies(observations))
               .thenCompose(unused -> Futures.mapAll(observations, resolution::confirmStamp))
               .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
@@ -88,6 +89,7 @@ public record ClaimDecider(
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
     private Map<String, ObjectSummary> replacedSources = Map.of();
+    private Set<String> namesWithSource = Set.of();
     private Map<String, StoredRow> markers = Map.of();
     private Map<String, CopyChecker.Rejection> rejectedCopies = Map.of();
     private final Map<StoredRow, ClaimRowDecision> decisions = new LinkedHashMap<>();
@@ -126,6 +128,20 @@ public record ClaimDecider(
                 replacedSources = replaced;
                 markers = Maps.uniqueIndex(rows, MarkerRows::getObjectKey);
               });
+    }
+
+    CompletableFuture<Void> readFallbackSources(Collection<ClaimObservation> observations) {
+      List<String> names =
+          observations.stream()
+              .map(observed -> observed.settled().claim().getWrite())
+              .filter(Claim.Write::getFallback)
+              .map(Claim.Write::getName)
+              .toList();
+      return view.isEmpty()
+          ? completedFuture(null)
+          : directChanges
+              .findCoveredSources(view.get(), names)
+              .thenAccept(sources -> namesWithSource = sources.keySet());
     }
 
     /** Returns the default instance if the claim writes no copy, or if its source is gone. */
@@ -228,6 +244,8 @@ public record ClaimDecider(
       if (!isCurrent(settled)) {
         // Whatever changed the slot or the path has queued its own task.
         discardWrite(observed);
+      } else if (claim.getWrite().getFallback()) {
+        resolveFallback(observed);
       } else if (observed.state() != ObjectState.EXPECTED && replacedSources.containsKey(name)) {
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (observed.state() == ObjectState.NONE) {
@@ -244,6 +262,27 @@ public record ClaimDecider(
         // A second switch in this transaction would replace the first and leak its copy. This claim
         // waits for the next scan, which finds the slot changed.
         getDecision(settled).postponed.add(settled);
+      }
+    }
+
+    /**
+     * The copy waits for the one to the file's new key, unless the source is gone or that copy is
+     * overdue.
+     */
+    private void resolveFallback(ClaimObservation observed) {
+      SettledClaim settled = observed.settled();
+      String name = settled.claim().getWrite().getName();
+      boolean overdue =
+          clock.getLastEpochSecond() - settled.claim().getStartEpochSecond()
+              > config.getDeleteDuration().multipliedBy(2).toSeconds();
+      if (observed.state() != ObjectState.EXPECTED
+          || rejectedCopies.containsKey(settled.key())
+          || (overdue && namesWithSource.contains(name))) {
+        discardWrite(observed);
+      } else if (!namesWithSource.contains(name) && switchedNames.add(name)) {
+        getDecision(settled).verifiedWrites.add(observed);
+      } else {
+        postpone(settled, /* problem= */ "");
       }
     }
 
