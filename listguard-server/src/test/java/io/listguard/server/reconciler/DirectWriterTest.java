@@ -475,7 +475,11 @@ class DirectWriterTest {
 
     assertThat(slow.getBacklog("/").getProblemCount()).isEqualTo(2);
     assertThat(slow.runFsck(/* repair= */ true).findings()).hasSize(2).doesNotContainValue(false);
+    // The failed copies report their problems until their claims are next due.
+    slow.world.runFor(LAG.multipliedBy(10));
     slow.assertConvergesTo(Map.of("replaced", "later"));
+    slow.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    slow.awaitIdle("/");
     assertThat(slow.listKeys()).containsExactly("replaced");
   }
 

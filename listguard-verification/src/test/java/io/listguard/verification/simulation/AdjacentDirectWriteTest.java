@@ -102,6 +102,16 @@ class AdjacentDirectWriteTest {
     assertThat(bucket.getContents()).as("the renamed file").containsEntry("result", "first job");
   }
 
+  @Test
+  void deleteOfAMarkerCoversNoLaterWrite() {
+    world.await(client.deleteObjectAsync("/staging/"));
+    bucket.putObject("staging/", "second job");
+    world.await(client.renameAsync("/staging", "/output"));
+    world.runFor(LAG.multipliedBy(30));
+
+    assertThat(bucket.getContents()).containsEntry("output/", "second job");
+  }
+
   private List<String> listFilesWhenIdle() {
     world.runFor(LAG.multipliedBy(30));
     return world.await(client.listAsync("/", ListOptions.RECURSIVE)).stream()
