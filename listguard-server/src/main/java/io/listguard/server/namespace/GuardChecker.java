@@ -208,7 +208,7 @@ public final class GuardChecker {
                           change,
                           isTarget
                               ? classifyTargetWrite(before, after, removed)
-                              : classifyAncestorWrite(after));
+                              : classifyAncestorWrite(before, after));
                 }
               }
               if (isTarget || change != Change.NONE) {
@@ -258,8 +258,14 @@ public final class GuardChecker {
     return entry.getDirectory().getRenameToken() != 0;
   }
 
-  private static Change classifyAncestorWrite(Slot after) {
-    return isRenamedDirectory(after.getEntry())
+  private static Change classifyAncestorWrite(Slot before, Slot after) {
+    // A batch writes only the last state of a slot, so a removed directory may leave no tombstone.
+    boolean replaced =
+        before.getEntry().hasDirectory()
+            && (after.hasEntry()
+                || (after.hasRemoval() && after.getRemoval().getKind() == Removal.Kind.FILE));
+    return replaced
+            || isRenamedDirectory(after.getEntry())
             || after.getRemoval().getKind() == Removal.Kind.SUBTREE
         ? Change.ANCESTOR_MOVED
         : Change.NONE;

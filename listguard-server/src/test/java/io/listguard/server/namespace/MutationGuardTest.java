@@ -103,6 +103,24 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
+  void ancestorThatABatchReplacedByAFileCounts() {
+    commitFile("/file", FileEntry.newBuilder());
+    var request = MutationRequest.newBuilder();
+    request.getBatchBuilder().addDeletesBuilder().setTarget(resolveTarget("/a")).setRecursive(true);
+    request
+        .getBatchBuilder()
+        .addRenamesBuilder()
+        .setSource(resolveTarget("/file"))
+        .setDestination(resolveTarget("/a"));
+    applyMutation(request);
+    deletePath("/a");
+    createDirectory("/a");
+    createDirectory("/a/b");
+
+    assertRefused(ErrorCode.CONCURRENT_CHANGE, this::putGuarded);
+  }
+
+  @Test
   void deleteOfAnAbsentKeyCounts() {
     world.await(
         GuardChecker.recordChange(
