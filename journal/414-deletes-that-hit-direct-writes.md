@@ -32,3 +32,5 @@ Both `...NoRequestShows...` tests aim at the remaining window, and are expected 
 
 An independent tester (a model) reported the missing grace as a regression. The fix stays, because a failed read is less harmful than a lost write.
 A copy to a staging key before the DELETE, which readers would fall back to, could keep both, and was not built. `DirectWriteLossTest.adoptedFileInAMergedDirectoryKeepsTheDeleteGrace` is expected to fail.
+
+P28 changed too: a direct write within W of the delete that precedes the reply may now be deleted. It used to stay in the bucket, hidden.

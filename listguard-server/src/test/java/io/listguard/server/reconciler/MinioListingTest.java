@@ -128,6 +128,8 @@ class MinioListingTest {
     fixture.createDirectory("/d");
     fixture.bucket.putObject("d", "direct");
     fixture.putFile("/d/f", "content");
-    assertThat(fixture.awaitIdle("/d")).as("the problems that stop convergence").isEmpty();
+    List<String> problems = fixture.awaitIdle("/d");
+    assertThat(fixture.bucket.getContents()).containsValue("direct");
+    assertThat(problems).as("the problems that stop convergence").isEmpty();
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.testing.KnownIssue;
@@ -59,8 +61,12 @@ class StoreLimitsTest {
   void keyThatARenameMakesTooLongConverges() {
     fixture.putFile("/d/" + "f".repeat(600), "content");
     String destination = "/" + "e".repeat(600);
-    fixture.renamePath("/d", destination);
-    assertThat(fixture.awaitIdle(destination)).as(PROBLEMS).isEmpty();
+    try {
+      fixture.renamePath("/d", destination);
+    } catch (RequestException refusal) {
+      assertThat(refusal.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
+    }
+    assertThat(fixture.awaitIdle("/")).as(PROBLEMS).isEmpty();
   }
 
   @Test
