@@ -71,10 +71,20 @@ record DirectWriterRaces(
     writeSettledFile("f");
     setSlowBodyRate("1");
     runCall(new Request(Kind.DELETE, false, "f", "", false, null));
+    rewriteAfterDelete("f");
+
+    // The files of a deleted directory have the delete grace, so their DELETE follows the reply.
+    writeSettledFile("a/f");
+    runCall(new Request(Kind.DELETE, false, "a", "", true, null));
+    setSlowBodyRate("1");
+    rewriteAfterDelete("a/f");
+  }
+
+  private void rewriteAfterDelete(String key) {
     getWorld().runFor(lag.multipliedBy(2).plus(PAST_WINDOW.multipliedBy(2)));
     setSlowBodyRate("0");
-    waitUntil(() -> !history.getOccupants().containsKey("f"));
-    workload.writeNewContent("f");
+    waitUntil(() -> !history.getOccupants().containsKey(key));
+    workload.writeNewContent(key);
     getWorld().runFor(Parameters.MAX_SLOW_BODY_DELAY);
   }
 

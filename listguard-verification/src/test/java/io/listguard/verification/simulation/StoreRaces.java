@@ -205,8 +205,22 @@ final class StoreRaces {
   /** The store applies a DELETE's failed attempts after it has acknowledged a later one. */
   void applyDeleteLate() {
     driver.addStoreFiles(path);
-    Gate delete = driver.gates.delayAll(message -> message.kind().startsWith("deleteObject"));
+    Gate deleteBeforeReply = delayDeletes();
     driver.startCalls(new Call.Delete(path, false));
+    releaseAsLateRequests(deleteBeforeReply);
+
+    // A client's file has the delete grace, so its DELETE follows the reply.
+    driver.runCalls(driver.generatePut(otherPath));
+    driver.waitUntil(() -> driver.listObjects(STAGING_PREFIX).isEmpty());
+    driver.runCalls(new Call.Delete(otherPath, false));
+    releaseAsLateRequests(delayDeletes());
+  }
+
+  private Gate delayDeletes() {
+    return driver.gates.delayAll(message -> message.kind().startsWith("deleteObject"));
+  }
+
+  private void releaseAsLateRequests(Gate delete) {
     driver.awaitMessages(delete);
     SimulatorControl store = driver.deployment.bucket.getControl();
     store.configure(Map.of(SimulatorSettings.LATE_REQUEST_RATE.key(), "1"));
