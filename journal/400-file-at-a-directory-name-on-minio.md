@@ -1,4 +1,4 @@
-# 400: A file at a renamed directory's name emptied that directory on MinIO
+# A file at a renamed directory's name emptied that directory on MinIO
 
 **Bug.** overlay 1, found by an independent tester (a model). After `mv /report /archive; put /report`, the adopted files of `/archive` left the namespace permanently.
 

@@ -1,4 +1,4 @@
-# 401: Deleted files returned on MinIO after a file had used their directory's name
+# Deleted files returned on MinIO after a file had used their directory's name
 
 **Bug.** A lead of an independent tester (a model), reproduced on the simulator with `object-hides-prefix`. After `rm -r /d; put /d`, the objects under `d/` were never deleted. After the retention, `rm /d` listed them again.
 

@@ -1,4 +1,4 @@
-# 402: An overwritten and deleted file reappeared at 30 lag bounds
+# An overwritten and deleted file reappeared at 30 lag bounds
 
 **Bug.** overlay 3, found by an independent tester (a model). A file was overwritten, and deleted while its copy was unverified. It was listed again, permanently.
 

@@ -1,4 +1,4 @@
-# 403: A deleted directory reappeared after a file had used its name
+# A deleted directory reappeared after a file had used its name
 
 **Bug.** overlay 4, found by an independent tester (a model). On versioned MinIO, `rmdir /data/old; put /data/old; rm /data/old` ended with the empty directory `/data/old/` listed again.
 

@@ -1,4 +1,4 @@
-# 404: Changes that were scattered over a large directory never reached the bucket
+# Changes that were scattered over a large directory never reached the bucket
 
 **Bug.** overlay 2, found by an independent tester (a model). At 40 ms of store latency, 769 of 1,000 deletes were unsent after 10 minutes.
 

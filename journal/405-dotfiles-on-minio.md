@@ -1,4 +1,4 @@
-# 405: Dotfiles were never copied or deleted on MinIO, and one failing key blocked others
+# Dotfiles were never copied or deleted on MinIO, and one failing key blocked others
 
 **Bug.** overlay 8, found by an independent tester (a model). Eight deleted `.a.crc` to `.h.crc` stayed in the bucket.
 

@@ -1,4 +1,4 @@
-# 406: A deleted directory returned if its marker had been written twice
+# A deleted directory returned if its marker had been written twice
 
 **Bug.** core 1, found by an independent tester (a model). At a store lag of 25 bounds, 34 of 150 deleted empty directories were listed again, permanently.
 

@@ -1,4 +1,4 @@
-# 407: `_SUCCESS` was ordered by wall clocks
+# `_SUCCESS` was ordered by wall clocks
 
 **Bug.** A lead of an independent tester (a model), reproduced on the simulated cluster with the store's clock a minute ahead. `_SUCCESS` reached its key before a file that had been committed earlier.
 

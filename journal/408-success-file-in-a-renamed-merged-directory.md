@@ -1,4 +1,4 @@
-# 408: `_SUCCESS` preceded the files of a renamed merged directory
+# `_SUCCESS` preceded the files of a renamed merged directory
 
 **Bug.** overlay 7, found by an independent tester (a model). After the rename of an adopted, partitioned table, `_SUCCESS` was the first object at the new prefix.
 

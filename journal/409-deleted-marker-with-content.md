@@ -1,4 +1,4 @@
-# 409: A deleted marker with content was listed again
+# A deleted marker with content was listed again
 
 **Bug.** overlay 11, found by an independent tester (a model). After the gateway deleted `dir/` and then `dir/file`, it listed `dir/` again.
 

@@ -1,4 +1,4 @@
-# 410: A producer's marker left the listing after its directory's rename
+# A producer's marker left the listing after its directory's rename
 
 **Bug.** gateway 13, found by an independent tester (a model). `new/` was listed until the rename converged, and then the directory disappeared with its last child.
 

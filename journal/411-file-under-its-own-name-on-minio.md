@@ -1,4 +1,4 @@
-# 411: On MinIO, a file that was moved under its own old name never converged
+# On MinIO, a file that was moved under its own old name never converged
 
 **Bug.** overlay 9, found by an independent tester (a model). After `report` became `report/part-0`, the copy was repeated forever, with a lag alarm.
 

@@ -1,4 +1,4 @@
-# 412: A cluster started on a store that changes or misorders keys
+# A cluster started on a store that changes or misorders keys
 
 **Bug.** Part of K9, known from the runs on real stores. SeaweedFS turns `\` into `/`, so a copy can replace another file, and it lists `a/b` before `a-`. A new cluster accepted it.
 

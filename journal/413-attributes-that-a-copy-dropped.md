@@ -1,4 +1,4 @@
-# 413: A rename's copy dropped an ACL
+# A rename's copy dropped an ACL
 
 **Bug.** K5, known from entry 161. An ACL that was set directly on a client's file was missing after a rename.
 

@@ -1,4 +1,4 @@
-# 414: The reconciler deleted or overwrote direct writes
+# The reconciler deleted or overwrote direct writes
 
 **Bug.** K1, known from entries 156 and 160, and reproduced by an independent tester (a model). A producer wrote a key again some seconds after its delete through ListGuard, and the write left the bucket.
 

@@ -1,4 +1,4 @@
-# 415: Four known bugs that stay open
+# Four known bugs that stay open
 
 Each has a test in `StoreLimitsTest` that is expected to fail. No code was changed for them.
 

@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision, with the options that were tried and their numbers. Entries describe the code of their time; [the manual](../docs/README.md) describes today's.
+Each entry records one decision or bug, with the options that were tried and their numbers. Entries describe the code of their time; [the manual](../docs/README.md) describes today's.
 
 ## Goals and the first design
 
@@ -155,3 +155,161 @@ Each entry records one decision, with the options that were tried and their numb
 - [200](200-direct-writers-in-the-simulation.md) Direct writers in the simulation
 - [210](210-fault-run-with-direct-writers.md) Direct writers, the gateway, the committer and a restore in the fault run
 - [240](240-promise-check-with-direct-writers.md) An independent promise check with direct writers
+
+## Bugs
+
+Each entry names the bug's ID. [README.md](../README.md#known-issues) lists those that are open.
+
+### Gateway
+
+- [310](310-delayed-gateway-request.md) An abandoned gateway request undid later calls
+- [311](311-copy-onto-itself.md) A copy onto itself undid a concurrent call
+- [312](312-second-completion.md) A second completion committed the parts of the first
+- [313](313-retried-gateway-request.md) A retried rename applied twice
+- [314](314-completion-outcome.md) A completion reported an unknown outcome as a refusal
+- [315](315-plus-in-source.md) A copy source with a space named another key
+- [316](316-large-put-etag.md) A put over 16 MiB had a multipart ETag
+- [317](317-rename-trailing-slash.md) A rename ignored trailing slashes
+- [318](318-failed-write-parents.md) A failed write left a directory
+- [319](319-gateway-buffers.md) Concurrent transfers exhausted a gateway's heap
+- [320](320-truncated-gateway-listing.md) A missing later page ended a listing silently
+- [321](321-paging-by-last-key.md) Paging by last key listed a renamed file twice
+- [322](322-store-key-pair.md) The gateway accepted the store's key pair
+- [323](323-gateway-convergence.md) Two gateway writes blocked convergence
+- [324](324-emptied-parent-of-stream.md) A gateway delete failed an open stream
+- [325](325-retried-conditional-delete.md) A retried conditional delete left its parents
+- [326](326-put-without-length.md) A put without a length emptied its file
+- [327](327-ancestor-file-lookup.md) A restricted gateway returned a file outside its rights
+- [328](328-date-condition-after-rename.md) Date conditions ignored a rename
+- [329](329-open-gateway-limits.md) Storage classes in listings, and unknown headers
+
+### Clients, Hadoop and Spark
+
+- [340](340-driver-and-tasks-disagree.md) A Spark driver and its tasks chose different committers
+- [341](341-rdd-named-outputs.md) An RDD job dropped its Parquet named outputs
+- [342](342-glob-reads-staged-files.md) Glob readers counted a job's uncommitted rows
+- [343](343-close-after-error.md) `close()` committed a corrupt file after an `Error`
+- [344](344-interrupted-call-uses-array.md) An interrupted call kept using the caller's array
+- [345](345-client-names-another-bucket.md) A URI of another bucket deleted the guarded bucket's files
+- [346](346-pyspark-finds-no-file-system.md) The documented PySpark command found no file system
+- [347](347-store-connection-leak.md) Store connections leaked, and the wait for one had no timeout
+- [348](348-failed-attempt-is-published.md) A job published an attempt that Spark had declared failed
+- [349](349-stock-commit-is-partial.md) Jobs fell back to a commit that readers see in part
+- [350](350-dropped-partition-hides-rows.md) An insert into a dropped partition succeeded, and its rows were hidden
+- [351](351-file-context-lists-twice.md) `FileContext` listed renamed files twice
+- [352](352-rename-returns-false.md) `FileSystem.rename` returned false where no serial order does
+- [353](353-closed-client-retries.md) A closed client's store calls retried for 2 minutes
+- [354](354-open-file-grace-period.md) An open file had no grace period after its copy
+- [355](355-empty-file-invalid-metadata.md) An empty file with invalid metadata never converged
+- [356](356-skipping-save-modes.md) `ignore` and `IF NOT EXISTS` judged by directories
+- [357](357-custom-location-committer.md) An overwrite with a custom location failed and emptied its table
+- [358](358-default-bulk-delete.md) The default bulk delete acknowledged a file that reappeared
+- [359](359-client-of-another-store.md) A client with another store's settings destroyed a file
+- [360](360-commit-outage-before-batch.md) A job commit was not retried if an outage began before its batch
+- [361](361-published-insert-not-applied.md) A published insert failed as "not applied"
+- [362](362-default-committer-refusals.md) The default committer fails jobs that the stock one completes
+- [363](363-stream-outlives-lease.md) An open stream failed if the index stalled past its lease
+- [364](364-stock-commit-regression.md) The one-batch stock commit failed jobs that used to complete
+- [365](365-dynamic-overwrite-custom-location.md) A dynamic overwrite with a custom location still failed
+- [366](366-failed-table-overwrite.md) A failed `saveAsTable` overwrite loses the table (open)
+- [367](367-cold-writers-and-leads.md) 6,000 cold writers, a comparison with a local directory, and leads that were only read
+
+### Replication, backup and security
+
+- [370](370-corrupt-snapshot-metadata.md) Corrupt snapshot metadata rolled a group back
+- [371](371-corrupt-table-in-snapshot.md) Snapshots copied a corrupt table file to every replica
+- [372](372-large-entry-blocks-election.md) A log entry over 16 MiB left a partition without a leader
+- [373](373-move-ends-before-catch-up.md) A replaced node deleted its rows before the new node had them
+- [374](374-backup-of-unrestored-cluster.md) `backup` succeeded on a cluster that awaited its restore
+- [375](375-unlisted-token.md) A token from after the backup could not be revoked
+- [376](376-small-cluster-node-add.md) A cluster with fewer nodes than `cluster.replicas` could not add a node
+- [377](377-node-add-without-replicas.md) `node add` succeeded with no replica moved
+- [378](378-failed-start-clears-mark.md) A failed start made the next one count as a reboot
+- [379](379-lost-disk-during-removal.md) One lost disk could lose writes during a removal or a rebuild
+- [380](380-restart-rule-waits.md) The restart rule stops a group that has a majority
+- [381](381-audit-log-sync.md) A crash lost the audit lines of answered requests
+- [382](382-secret-rotation.md) The runbook's secret rotation disabled key pairs, or left no token
+- [383](383-node-with-other-bucket.md) A node with another bucket's settings adopted that bucket
+- [384](384-rename-during-backup.md) A directory that was renamed during a backup had no name after the restore
+- [385](385-rollback-before-backup.md) A restore hid a directory that had been renamed away and back
+- [386](386-restored-producer-directory.md) A restore made a producer's directory authoritative
+- [387](387-old-backup-command.md) The `backup` command of 0.1.0 wrote an incomplete file
+- [388](388-restored-attributes.md) A restored file had its attributes from before an overwrite
+- [389](389-direct-copy-in-restore.md) A restore moved a producer's copy of a file to lost+found
+- [390](390-revocations-after-backup.md) A restore made revoked tokens valid, or revoked its own
+- [391](391-backup-of-other-bucket.md) `restore` accepted another bucket's backup
+- [392](392-repeated-restore.md) A repeated restore kept a file that it reported as removed
+- [393](393-marker-as-owner.md) A directory marker counted as a takeover
+- [394](394-second-cluster.md) A second new cluster stopped the first
+- [395](395-changes-after-backup.md) A restore undoes changes that are in neither the backup nor the bucket
+- [396](396-store-outage-stops-service.md) A long store outage stops authoritative listings
+- [397](397-slow-batch-delete.md) A slow batch delete could outlast a restore
+- [398](398-shadowed-after-restore.md) A file that is renamed twice after the backup can be shadowed after the restore
+- [399](399-backup-misses-late-hold.md) A backup did not wait for a hold that started late
+
+### Reconciler
+
+- [400](400-file-at-a-directory-name-on-minio.md) A file at a renamed directory's name emptied that directory on MinIO
+- [401](401-deleted-directory-under-a-file-on-minio.md) Deleted files returned on MinIO after a file had used their directory's name
+- [402](402-stale-version-taken-for-a-direct-write.md) An overwritten and deleted file reappeared at 30 lag bounds
+- [403](403-directory-tombstone-replaced-by-a-file.md) A deleted directory reappeared after a file had used its name
+- [404](404-scattered-changes-on-a-slow-store.md) Changes that were scattered over a large directory never reached the bucket
+- [405](405-dotfiles-on-minio.md) Dotfiles were never copied or deleted on MinIO, and one failing key blocked others
+- [406](406-marker-written-twice.md) A deleted directory returned if its marker had been written twice
+- [407](407-success-file-and-wall-clocks.md) `_SUCCESS` was ordered by wall clocks
+- [408](408-success-file-in-a-renamed-merged-directory.md) `_SUCCESS` preceded the files of a renamed merged directory
+- [409](409-deleted-marker-with-content.md) A deleted marker with content was listed again
+- [410](410-producer-marker-after-a-rename.md) A producer's marker left the listing after its directory's rename
+- [411](411-file-under-its-own-name-on-minio.md) On MinIO, a file that was moved under its own old name never converged
+- [412](412-store-that-changes-keys.md) A cluster started on a store that changes or misorders keys
+- [413](413-attributes-that-a-copy-dropped.md) A rename's copy dropped an ACL
+- [414](414-deletes-that-hit-direct-writes.md) The reconciler deleted or overwrote direct writes
+- [415](415-limits-of-a-store.md) Four known bugs that stay open
+- [416](416-marker-under-a-claim.md) A producer's marker does not follow a rename while a claim owns its key
+
+### Index and listings
+
+- [430](430-dropped-shard-refuses-stale-handle.md) index 1: A deleted directory's other clients could not write at its path
+- [431](431-keys-bound-to-a-renamed-directory.md) index 3: Concurrent puts failed after another client renamed their directory
+- [432](432-marker-delete-at-stale-timestamp.md) index 4: An acknowledged delete of an empty directory left it listed
+- [433](433-versioned-retained-tombstones.md) index 2: A paged listing omitted a file that was never deleted
+- [434](434-old-gateway-in-protected-directory.md) operator 2: A 0.1.0 gateway deleted the files of a protected directory
+- [435](435-unlisted-delete-in-protected-directory.md) gateway 7: A delete in a protected directory hid a producer's new file
+- [436](436-merged-snapshot-outlasts-changes.md) K20: A paged listing of a merged directory expired after a delete or a split
+- [437](437-decoded-requests-in-flight.md) K28: Concurrent requests could exhaust a node's heap
+- [438](438-split-before-a-large-batch.md) index 5: The split after a large batch blocked the directory's writers
+- [439](439-locks-after-a-failed-commit-request.md) K23: Locks stayed after a commit request had failed
+- [440](440-return-after-the-cutoff.md) K4, K11 (b): A rename or delete covered direct writes that followed its return
+- [441](441-late-unprotect.md) tools 1: One unprotect applied twice and removed a later protection
+- [442](442-rename-past-the-path-limit.md) gateway 12: Renames made a path longer than any request can name
+- [443](443-fallback-copy-of-a-renamed-file.md) K3: A renamed file was lost when its producer reused the old key
+
+### Import, fsck and the CLI
+
+- [460](460-repair-of-a-copied-file.md) A repair destroyed the only copy of a renamed file
+- [461](461-convergence-after-name-reuse.md) `await-converged` succeeded beside renamed-away files
+- [462](462-second-import.md) An import that joined a pending one hid an earlier write
+- [463](463-import-under-a-tombstone.md) An import hid a direct write whose name had a tombstone
+- [464](464-objects-under-a-file-name.md) `fsck` missed `x/y` beside the file `x`
+- [465](465-import-of-a-file-that-became-a-directory.md) A file that a producer replaced by a directory took two imports
+- [466](466-import-ended-before-its-checks.md) `import` could return before its second checks
+- [467](467-get-through-a-link.md) A failed `get` emptied a linked file
+- [468](468-ambiguous-arguments.md) Two different arguments named one file
+- [469](469-fsck-in-a-growing-directory.md) `fsck` dropped a finding in a growing directory
+- [470](470-rename-after-a-rollback.md) A rename after a rollback left an overwritten file unreadable
+- [471](471-read-after-a-direct-overwrite.md) A directly overwritten file was listed and unreadable
+- [472](472-standard-streams-and-modes.md) File commands damaged local output, modes and files
+- [473](473-marker-written-after-its-delete.md) A marker's delete covered a later direct write
+- [474](474-guard-misses-a-replaced-ancestor.md) A stream created its deleted directory again
+
+### Membership and settings
+
+- [490](490-lost-groups-founded-again.md) Nodes with empty disks founded their groups again
+- [491](491-leaving-node-blocks-election.md) A leader's failure at the end of a move left its group without a leader
+- [492](492-status-ignores-ownership.md) `status` reported "Available" while every call was refused
+- [493](493-gateway-token-of-other-secret.md) `--set cluster.secret` left the gateway with an invalid token
+- [494](494-reused-settings-after-node-replace.md) Reused settings files formed no cluster after a `node replace`
+- [495](495-misread-settings-files.md) A repeated key or a trailing comment silently changed a setting
+- [496](496-password-in-settings-error.md) A malformed `store.proxy` was printed with its password
+- [497](497-max-lag-shortens-real-requests.md) `cluster start --max-lag` shortened `store.longest-request` for a real store
+- [498](498-wildcard-gateway-endpoint.md) `cluster.env` gave clients a gateway's wildcard address
