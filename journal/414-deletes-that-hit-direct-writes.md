@@ -34,3 +34,5 @@ An independent tester (a model) reported the missing grace as a regression. The 
 A copy to a staging key before the DELETE, which readers would fall back to, could keep both, and was not built. `DirectWriteLossTest.adoptedFileInAMergedDirectoryKeepsTheDeleteGrace` is expected to fail.
 
 P28 changed too: a direct write within W of the delete that precedes the reply may now be deleted. It used to stay in the bucket, hidden.
+
+**The control of `verify pruning`.** `RemovedSafeguard.PRUNE_VERIFICATION` also disables the early DELETE. Running the scenario under `reconciler.exclusive-paths` instead was tried, and the control then missed its planted defect.

@@ -21,3 +21,5 @@ A batch waits once, and concurrent calls wait together. Imported directories and
 - A top-level path that a client created does not wait. The root is merged in every cluster, so this is a choice of latency and no impossibility. A write within 2 s of such a delete stays hidden, and is reported.
 - Amazon S3 dates a multipart upload at its start. An upload that started before the call and completed just before it, and one that completed after the return, have the same date,
   and with lag the store shows both at the same time. The first must follow the call and the second must not.
+
+**A case that the wait affects.** `acknowledged_delete_is_ignored` needs 40 deletes that are acknowledged within a lag of 2 s, and now gets none. Its listing is right. With a lag of 8 s it gets all 40, and passes.

@@ -21,6 +21,10 @@ public enum RemovedSafeguard {
   PRUNE_VERIFICATION(
       new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
       new Patch(
+          "reconciler.delete.AdoptedObjectDeleter",
+          "deleteObjects",
+          "return CompletableFuture.completedFuture(null);"),
+      new Patch(
           "bucket.rows.RowFinder",
           "findUnreferenced",
           "return CompletableFuture.completedFuture($1);"),

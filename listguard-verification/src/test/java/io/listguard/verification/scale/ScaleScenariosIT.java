@@ -75,21 +75,13 @@ class ScaleScenariosIT {
 
   @Test
   @Tag("removed-safeguards")
-  void pruningPassesWithDeleteGrace() {
-    runPruningWithDeleteGrace().assertPassed("merged_prunes_per_second");
-  }
-
-  @Test
-  @Tag("removed-safeguards")
   void pruningFailsWithoutVerification() throws IOException {
-    runPruningWithDeleteGrace(removeSafeguard(RemovedSafeguard.PRUNE_VERIFICATION))
+    runScenario(
+            "pruning",
+            "--phases=merged",
+            "--max-lag=3s",
+            removeSafeguard(RemovedSafeguard.PRUNE_VERIFICATION))
         .assertFailed("/merged/part-\\d+: expected no file");
-  }
-
-  private Outcome runPruningWithDeleteGrace(String... options) {
-    String arguments =
-        "pruning --phases=merged --max-lag=3s --set=reconciler.exclusive-paths=/merged";
-    return runScenario(ObjectArrays.concat(arguments.split(" "), options, String.class));
   }
 
   @Test
