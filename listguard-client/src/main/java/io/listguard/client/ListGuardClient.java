@@ -37,8 +37,9 @@ import java.util.function.Supplier;
  * A thread-safe client of one ListGuard cluster. Paths are absolute, such as {@code /a/b}.
  *
  * <p>Every call is linearizable, retries on other nodes by itself, and fails with {@link
- * NotAppliedException} or {@link OutcomeUnknownException}. Each blocking method has an {@code
- * Async} form, whose future may complete on a network thread: its callbacks must not block.
+ * NotAppliedException} or {@link OutcomeUnknownException}. The creation of each missing parent is a
+ * call of its own. Each blocking method has an {@code Async} form, whose future may complete on a
+ * network thread: its callbacks must not block.
  */
 public final class ListGuardClient implements AutoCloseable {
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
