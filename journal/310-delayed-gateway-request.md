@@ -8,5 +8,5 @@ ID: gateway 1. Found by: an independent tester (a model).
 - **Rejected without being built.** A condition on the ETag misses a put and delete of an absent key, and one on the slot's version fails at each copy or prune. Letting the first commit win would let the abandoned put replace the live one.
 - **Mistakes.** The first version did not log its refusals, so a resent mutation could have conflicted with itself. A reviewer (a model) showed that a slow authentication made the timestamp late, which is now a 503, and that 128 of 160 concurrent copies to one key failed.
 - **What remains.** A request that a proxy holds back whole, and then delivers on an open connection, is the same input as a new request from a client with a slow clock. Only a retry token (entry 313) tells them apart. A client that leaves silently within about 1 s is not covered.
-- **Test.** `GatewayRequestsIT.delayedRequestUndoesNoLaterCall`, `RequestGuardTest`, `MutationGuardTest`. The tester's script passes for 12 of 12 writers.
+- **Test.** `GatewayRequestsIT.delayedRequestUndoesNoLaterCall`, `RequestGuardTest`, `MutationGuardTest`. The tester's script passes for 12 of 12 writers. What remains is `GatewayRequestsIT.requestThatAProxyDeliversLateUndoesNoRename`, which is expected to fail.
 - **Cost.** Two timestamp rounds and at least three more reads for each mutation; not timed. A delete of an absent key and a marker call write once more. Other concurrent calls on one key get 503: in the reviewer's run, 92 of 160 alternating puts and deletes of one marker by 16 threads failed after boto3's retries, and 28 in a later run. None failed before this fix (`GatewayRequestsIT.markerPutSucceedsBesideItsDelete`).

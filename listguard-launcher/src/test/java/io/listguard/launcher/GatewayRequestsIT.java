@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
 import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.SignatureV4;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -668,6 +669,21 @@ class GatewayRequestsIT {
   }
 
   @Test
+  @KnownIssue(id = "gateway 1", failure = "keys after the late delivery")
+  void requestThatAProxyDeliversLateUndoesNoRename() throws IOException {
+    var headers =
+        Map.of("x-amz-date", SignatureV4.TIME_FORMAT.format(Instant.now().minusSeconds(30)));
+    putText("proxied/old/file", "");
+    renameKey("proxied/old/", "proxied/new/");
+    try (var late = new RawS3Request(fixture.cluster(), "PUT", "proxied/old/file", headers, 0)) {
+      assertThat(late.readStatus()).isIn(200, 503);
+    }
+    assertThat(listKeys("proxied/"))
+        .as("keys after the late delivery")
+        .containsExactly("proxied/new/file");
+  }
+
+  @Test
   @KnownIssue(id = "K17", failure = "listed storage class")
   void listingShowsTheStorageClass() {
     assertStatus(200, "PUT", "class/file", Map.of("x-amz-storage-class", "STANDARD_IA"));
@@ -695,9 +711,10 @@ class GatewayRequestsIT {
   void loopbackGatewayRefusesTheStoresKeyPair() throws IOException {
     S3Config store = S3Config.fromSettings(fixture.cluster().getProcess("index-0").getSettings());
     try (S3Client client = fixture.connectToGateway(store.accessKey(), store.secretKey())) {
-      assertThat(catchThrowable(client::listBuckets))
+      assertThat(catchThrowableOfType(S3Exception.class, client::listBuckets))
           .as("refusal of the store's key pair")
-          .isNotNull();
+          .isNotNull()
+          .returns(403, S3Exception::statusCode);
     }
   }
 }

@@ -36,7 +36,7 @@ final class RawS3Request implements AutoCloseable {
     S3Config config = S3Config.fromEnvironment(cluster.getEnvironment());
     URI endpoint = URI.create(cluster.getEnvironment().get("LISTGUARD_GATEWAY_ENDPOINT"));
     String path = "/" + config.bucket() + "/" + key;
-    String time = SignatureV4.TIME_FORMAT.format(Instant.now());
+    String time = headers.getOrDefault("x-amz-date", SignatureV4.TIME_FORMAT.format(Instant.now()));
     String scope =
         time.substring(0, time.indexOf('T')) + "/" + config.region() + "/s3/aws4_request";
     var signed = new TreeMap<>(headers);
