@@ -274,7 +274,7 @@ public record ImportScanner(
           .filterPage(candidates, cutoff, batch.since())
           .thenAccept(
               visible -> {
-                if (visible.getKeyCount() < candidates.getKeyCount()) {
+                if (!visible.equals(candidates)) {
                   children.clear();
                   children.putAll(StoreView.getChildren(prefix, visible));
                 }
