@@ -483,6 +483,17 @@ class GatewayRequestsIT {
     assertThat(readText("invocation/new/file")).isEqualTo("later");
   }
 
+  @ParameterizedTest
+  @CsvSource({"aws-sdk-cpp/1.11.747 ua/2.1", "aws-sdk-rust/1.3.8 os/linux"})
+  void forkedClientsWithOneInvocationIdMakeTwoCalls(String userAgent) {
+    var headers = Map.of("amz-sdk-invocation-id", "inherited", "user-agent", userAgent);
+    for (int worker = 0; worker < 2; worker++) {
+      putText("forked/file", "content");
+      assertStatus(204, "DELETE", "forked/file", headers);
+      assertThat(listKeys("forked/")).isEmpty();
+    }
+  }
+
   @Test
   void refusedCompletionLeavesOnlyItsOwnPartListUntilAnAbort() {
     putText("completion/file", "current");

@@ -32,6 +32,9 @@ record RequestHead(
       Pattern.compile(
           "(?i)if-.*|content-md5|x-amz-(rename-source|copy-source|content-sha256|checksum-.*)");
 
+  /** SDKs whose forked processes generate the same sequence of amz-sdk-invocation-id values. */
+  private static final Pattern FORK_UNSAFE_USER_AGENT = Pattern.compile("aws-sdk-(cpp|rust)/");
+
   /** Throws IllegalArgumentException or {@link S3Exception} for a malformed target. */
   static RequestHead parse(HttpRequest request) {
     var target =
@@ -121,7 +124,11 @@ record RequestHead(
    * with other arguments is another call.
    */
   String getRetryId() {
-    String token = headers.get("x-amz-client-token", headers.get("amz-sdk-invocation-id", ""));
+    String invocationId =
+        FORK_UNSAFE_USER_AGENT.matcher(headers.get("user-agent", "")).find()
+            ? ""
+            : headers.get("amz-sdk-invocation-id", "");
+    String token = headers.get("x-amz-client-token", invocationId);
     return token.isEmpty()
         ? ""
         : headers.entries().stream()
