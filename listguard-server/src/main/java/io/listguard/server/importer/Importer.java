@@ -158,6 +158,11 @@ public record Importer(
 
   private CompletableFuture<Void> runImport(StoredRow row) {
     ImportTask task = row.parse(ImportTask.parser());
+    if (task.getOnlyEarlierWrites()) {
+      return new EarlierWriteImporter(scanner, views, row)
+          .importObjects()
+          .thenCompose(unused -> deleteTask(row));
+    }
     return views
         .readDirectory(task.getDirectoryId(), List.of())
         .thenCompose(

@@ -71,6 +71,7 @@ final class MutationInputs {
   private final Map<Long, List<String>> observedNames = new ConcurrentHashMap<>();
   private final Map<IndexedDirectory, Map<String, Entry>> unadoptedFiles =
       Collections.synchronizedMap(new LinkedHashMap<>());
+  private final Set<Long> mergedDirectoryIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> emptyDirectoryIds = ConcurrentHashMap.newKeySet();
 
   private final Removal.Kind emptyRemovalKind;
@@ -200,6 +201,9 @@ final class MutationInputs {
 
   /** Returns the names about which only the store knows. */
   private List<String> acceptSlots(IndexedDirectory parent, DirectoryRead read) {
+    if (read.merged()) {
+      mergedDirectoryIds.add(parent.getId());
+    }
     List<String> unindexedNames = new ArrayList<>();
     synchronized (transaction) {
       for (NamedSlot named : read.slots()) {
@@ -389,6 +393,12 @@ final class MutationInputs {
             read ->
                 !read.changes().isEmpty()
                     || read.slots().stream().anyMatch(named -> named.getSlot().hasTombstone()));
+  }
+
+  /** Returns whether {@code parent} shows what producers write under its own path. */
+  boolean showsDirectWrites(IndexedDirectory parent) {
+    return mergedDirectoryIds.contains(parent.getId())
+        && parent.getCutoffSecond() == StoreRecords.NO_CUTOFF;
   }
 
   boolean isEmpty(DirectoryEntry directory) {

@@ -230,6 +230,18 @@ final class MutationPlanner {
     Entry entry = builder.setModificationTimeMillis(timeMillis).build();
     inputs.setEntry(position, entry);
     listener.recordChange(transaction, new NamespaceChange.Created(position, entry));
+    recordHiddenPrefix(position, entry);
+  }
+
+  private void recordHiddenPrefix(Position position, Entry entry) {
+    if (entry.hasDirectory() && inputs.showsDirectWrites(position.parent())) {
+      listener.recordChange(
+          transaction,
+          new NamespaceChange.PrefixHidden(
+              position,
+              entry.getDirectory().getDirectoryId(),
+              listener.estimateStoreTime().latestSecond()));
+    }
   }
 
   private void deleteAndRename() {
@@ -327,6 +339,7 @@ final class MutationPlanner {
     inputs.setEntry(destination, moved);
     listener.recordChange(
         transaction, new NamespaceChange.Moved(source, destination, moved, removal));
+    recordHiddenPrefix(destination, moved);
   }
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */

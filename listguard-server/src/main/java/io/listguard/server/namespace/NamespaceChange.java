@@ -9,6 +9,13 @@ public sealed interface NamespaceChange {
   /** A client created a file or a directory. It replaced any tombstone at {@code position}. */
   record Created(Position position, Entry entry) implements NamespaceChange {}
 
+  /**
+   * A directory was created at, or renamed to, a name in a merged directory. It hides the objects
+   * under that path, which the store may have had up to {@code epochSecond} without listing them.
+   */
+  record PrefixHidden(Position position, long directoryId, long epochSecond)
+      implements NamespaceChange {}
+
   /** A file or directory that existed only in the store got an entry. */
   record Adopted(SlotKey slot, Entry entry) implements NamespaceChange {}
 

@@ -8,7 +8,6 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.NodeStatus;
@@ -134,9 +133,8 @@ class DirectWriterTest {
                     .setOverwrite(true)));
 
     fixture.assertConvergesTo(Map.of("out/part", "rows", "out/direct", "direct"));
-    assertThat(fixture.runFsck(/* repair= */ false).findings().keySet())
-        .extracting(Finding::getPath)
-        .containsExactly("/out/direct");
+    assertThat(fixture.listKeys()).contains("out/direct", "out/part");
+    assertThat(fixture.runFsck(/* repair= */ false).findings()).isEmpty();
   }
 
   @Test
@@ -648,6 +646,8 @@ class DirectWriterTest {
   @Test
   void objectInAnAuthoritativeDirectoryIsCountedAndThenImported() {
     fixture.createDirectory("/d");
+    // An object of the next seconds may have preceded the directory.
+    fixture.world.runFor(Duration.ofSeconds(4));
     addObjects("d/part-2");
     fixture.putFile("/d/part-1", "1");
     fixture.putFile("/d/part-3", "3");

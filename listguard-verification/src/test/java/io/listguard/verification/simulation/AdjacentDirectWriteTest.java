@@ -13,6 +13,7 @@ import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,12 +74,66 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11", failure = "the earlier write")
   void newDirectoryHidesNoEarlierWrite() {
     bucket.putObject("staging/day/direct", "second job");
+    bucket.putObject("staging/day/hour/minute/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(VersionModel.CONCURRENCY_WINDOW);
+    bucket.putObject("staging/day/later", "third job");
 
-    assertThat(listFilesWhenIdle()).as("the earlier write").contains("staging/day/direct");
+    assertThat(listFilesWhenIdle())
+        .containsExactly("staging/day/direct", "staging/day/hour/minute/direct", "staging/first");
+  }
+
+  @Test
+  void renamedDirectoryHidesNoEarlierWriteAtItsDestination() {
+    bucket.putObject("output/direct", "second job");
+    world.await(client.renameAsync("/staging", "/output"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("output/direct", "output/first");
+    world.await(client.renameAsync("/output", "/archive"));
+    world.runFor(LAG.multipliedBy(30));
+    assertThat(bucket.getContents())
+        .containsKeys("archive/direct", "archive/first")
+        .doesNotContainKey("output/direct");
+  }
+
+  @Test
+  void newDirectoryShowsNoObjectOfItsDeletedPredecessor() {
+    bucket.putObject("staging/unlisted", "first job");
+    world.await(client.deleteAsync("/staging", DeleteMode.RECURSIVE));
+    bucket.putObject("staging/second", "second job");
+    world.await(client.createDirectoryAsync("/staging"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/second");
+  }
+
+  /** The delays surround the adoption, which follows the directory's creation by 11 to 13 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000, 11_000, 12_000, 13_000, 14_000})
+  void newDirectoryShowsNoEarlierWriteThatWasDeleted(int delayMillis) {
+    Stream.of("kept", "file", "tree/file", "_temporary/task/file")
+        .forEach(name -> bucket.putObject("staging/day/" + name, "second job"));
+    world.await(client.createDirectoriesAsync("/staging/day/tree"));
+    world.await(client.createDirectoriesAsync("/staging/day/_temporary/task"));
+    world.runFor(Duration.ofMillis(delayMillis));
+    world.await(client.deleteObjectAsync("/staging/day/file"));
+    for (String path : List.of("/staging/day/tree", "/staging/day/_temporary/task")) {
+      world.await(client.deleteAsync(path, DeleteMode.RECURSIVE));
+      world.await(client.createDirectoryAsync(path));
+    }
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/day/kept", "staging/first");
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void earlierWriteFollowsTheRenameOfANewDirectory() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.await(client.renameAsync("/staging/day", "/output"));
+
+    assertThat(listFilesWhenIdle()).as("the earlier write").contains("output/direct");
   }
 
   @Test

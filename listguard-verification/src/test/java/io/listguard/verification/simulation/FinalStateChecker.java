@@ -122,6 +122,8 @@ record FinalStateChecker(
         state.isUnindexed()
             ? !checker.model().mayBeIndexed(version.key()) && hasConverged.test(version.key())
             : imported || !checker.model().mayBeIndexed(version.key());
-    return visible && !state.mayStayHidden ? Optional.of(version.key()) : Optional.empty();
+    return (visible || state.mustBeListed) && !state.mayStayHidden
+        ? Optional.of(version.key())
+        : Optional.empty();
   }
 }

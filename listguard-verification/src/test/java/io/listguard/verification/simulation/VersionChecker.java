@@ -159,14 +159,15 @@ record VersionChecker(
   }
 
   private boolean isPossible(ListedEntry entry, long startNanos, long endNanos) {
-    boolean closed = model.isClosedToDirectWrites(entry.name(), startNanos, endNanos);
     Predicate<String> matcher =
         entry.isDirectory() ? key -> key.startsWith(entry.name()) : entry.name()::equals;
     return (entry.isDirectory() ? model.getStates() : findStates(entry))
         .stream()
             .anyMatch(
                 state ->
-                    !(closed && state.version.direct())
+                    !(state.version.direct()
+                            && model.isClosedToDirectWrites(
+                                entry.name(), state.version.writeNanos(), startNanos, endNanos))
                         && state.mayHaveKey(matcher, startNanos, endNanos));
   }
 

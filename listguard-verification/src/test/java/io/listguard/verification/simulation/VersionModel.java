@@ -88,12 +88,16 @@ final class VersionModel {
     return attemptedKeys.contains(key);
   }
 
-  /** Returns whether no direct write may show at {@code key} in the interval. */
-  boolean isClosedToDirectWrites(String key, long startNanos, long endNanos) {
+  /**
+   * Returns whether a direct write at {@code writeNanos} must not show at {@code key} in the
+   * interval.
+   */
+  boolean isClosedToDirectWrites(String key, long writeNanos, long startNanos, long endNanos) {
     return closedDirectories.stream()
         .anyMatch(
             closed ->
                 isUnder(stripSlash(key), closed.directory())
+                    && closed.startNanos() + WINDOW_NANOS < writeNanos
                     && closed.startNanos() < startNanos
                     && endNanos < closed.endNanos());
   }
@@ -136,6 +140,7 @@ final class VersionModel {
     String path = stripSlash(request.key());
     String destination = stripSlash(request.destination());
     laterWindowNanos = waitsForCutoff(call, path) ? 0 : WINDOW_NANOS;
+    updateRequiredVersions(call);
     if (request.gateway() && request.kind() != Kind.DELETE) {
       createParents(call, request.kind() == Kind.RENAME ? destination : path);
     }
@@ -164,6 +169,28 @@ final class VersionModel {
       listAncestors(path).stream()
           .filter(parent -> !isCertainlyOccupied(parent, call))
           .forEach(parent -> hideUnsettledVersions(call, parent));
+    }
+  }
+
+  /** A directory that a call creates in a merged one hides no earlier direct write. */
+  private void updateRequiredVersions(RecordedCall call) {
+    Request request = call.request();
+    for (VersionState state : statesById.values()) {
+      ObjectVersion version = state.version;
+      if (request.kind() == Kind.RENAME || request.kind() == Kind.DELETE) {
+        String tree = KeyPaths.getTopLevelName(version.key());
+        state.mustBeListed &=
+            !isAtOrUnder(request.key(), tree) && !isAtOrUnder(request.destination(), tree);
+      } else if (request.kind() == Kind.PUT && isAtOrUnder(version.key(), request.key())) {
+        state.mustBeListed = false;
+      } else {
+        state.mustBeListed |=
+            version.direct()
+                && !version.isMarker()
+                && version.writeNanos() < call.startNanos()
+                && !state.isUnindexed()
+                && !mayBeIndexed(version.key());
+      }
     }
   }
 

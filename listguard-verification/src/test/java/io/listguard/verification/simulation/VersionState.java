@@ -38,6 +38,9 @@ final class VersionState {
   /** Whether a tombstone that a rename brought to its key may go on hiding it. */
   boolean mayStayHidden;
 
+  /** Whether the version is a file at its own key even if a later directory is authoritative. */
+  boolean mustBeListed;
+
   private final Map<String, Long> sinceNanosByKey = new TreeMap<>();
   private final List<Span> endedSpans = new ArrayList<>();
   private boolean unindexed;

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
@@ -71,6 +72,23 @@ public record WorkRecorder(
       recordRemoval(transaction, removed);
     } else if (change instanceof NamespaceChange.Moved moved) {
       recordMove(transaction, moved);
+    } else if (change instanceof NamespaceChange.PrefixHidden hidden) {
+      addEarlierWriteImport(transaction, hidden);
+    }
+  }
+
+  private void addEarlierWriteImport(Transaction transaction, NamespaceChange.PrefixHidden hidden) {
+    NamespacePath path = hidden.position().toPath();
+    if (!isInTemporaryDirectory(hidden.position())
+        && config.exclusivePaths().stream().noneMatch(path::startsWith)) {
+      var task =
+          ImportTask.newBuilder()
+              .setDirectoryId(hidden.directoryId())
+              .setPrefix(path.toPrefix())
+              .setCutoffEpochSecond(hidden.epochSecond())
+              .setOnlyEarlierWrites(true);
+      ReconcilerKeys.locateImport(Table.IMPORT, task.getPrefix(), createToken())
+          .put(transaction, task.build());
     }
   }
 

@@ -1,0 +1,34 @@
+# K11 (a, c): A new directory hid a producer's earlier write
+
+It was a documented limit, and an independent tester (a model) reproduced it on real processes. A producer wrote `day=1/direct`, and a client put `day=1/guarded` before the store listed it. The first file was never listed.
+
+**Cause.** The lookup before a directory's creation cannot see the writes of the last lag bound, and the new directory is authoritative at once. A directory that is renamed to a name in a merged directory had the same fault.
+
+**Fix.** Such a call queues an import of its path, limited to the objects that the store dates up to the call. It lists the prefix once, a lag bound later.
+
+| option | why it lost |
+| --- | --- |
+| Create a merged directory with a cutoff, and import it a lag bound later. | Until then every call in it would ask the store, and every delete would wait 3 s. That is the whole life of many jobs. Not built. |
+| Queue an ordinary import. | It also adds later writes, scans every subdirectory, and does not conflict with a gateway's delete of a key that it is about to add. Not built. |
+
+No deleted file can be added:
+
+| removal before the import's commit | what excludes the object |
+| --- | --- |
+| recursive delete or rename of a directory above it | The retained tombstone of that call. A directory inside a temporary one has none, so keys there are skipped. |
+| delete or rename of a client's file at its key | The slot, and later its retained tombstone. The import waits for the purge of a directory that was deleted as empty. |
+| a gateway's delete of the absent key | Its retained tombstone, which is a condition of the commit. If the commit is first, the delete finds the entry. |
+| any, followed by a lag past the retention | Only objects that are younger than the retention are added. |
+
+**Tests.** In `AdjacentDirectWriteTest`, the nine cases of `newDirectory...` and `renamedDirectoryHidesNoEarlierWriteAtItsDestination` failed without the fix.
+The simulation's model now requires such a write to be listed, unless a later call removes something in its tree. In exchange it allows a write of the 3.5 s after the creation to show, since its date can be the same.
+For that reason `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one case of `DirectWriterTest`, wait that long before the write that must stay hidden.
+
+**Cost.** One more row in partition 0 for each such call, which makes a creation a two-phase commit, and one LIST for each 1,000 objects under the path. Paths under `reconciler.exclusive-paths` have neither. Latency was not measured.
+
+**What remains (c).** An object stays hidden and reported if its directory is renamed or deleted recursively before the import, as does a directory marker, and any object that was written into an authoritative directory.
+
+- After a delete, hidden is the right answer. The object only stays in the bucket, and deleting it would destroy bytes that no listing ever showed to the caller.
+- After a rename, showing it at its old key would bring back a renamed-away path. Adding it under the new path was designed and not built. A gateway's delete of an absent key is recorded by path,
+  so after `mv a b`, `DELETE b/f`, `mv b c` nothing connects that delete to the object `a/f`, and a deleted file would be listed. It needs a tombstone slot for every such delete.
+  `AdjacentDirectWriteTest.earlierWriteFollowsTheRenameOfANewDirectory` is expected to fail.

@@ -1,0 +1,347 @@
+package io.listguard.server.importer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.DirectoryTask;
+import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.StoreFilter;
+import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.PathResolver;
+import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreView;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Adds the files that a producer wrote under a path before a client put a directory there, which
+ * the store did not list yet.
+ *
+ * <p>Invariant: no object is added that a delete or rename has covered. Such an object has a slot,
+ * an ownership row or a retained tombstone, or a pending prefix lock or purge is about to give it
+ * one. They are read in the order in which an object passes through them.
+ */
+final class EarlierWriteImporter {
+  private final ImportScanner scanner;
+  private final DirectoryViewReader views;
+  private final Index index;
+  private final RowFinder rowFinder;
+  private final ReconcilerKeys rowKeys;
+  private final StoredRow row;
+  private final String prefix;
+  private final long firstSecond;
+  private final long lastSecond;
+
+  /** {@code row} holds a task whose scan may start. */
+  EarlierWriteImporter(ImportScanner scanner, DirectoryViewReader views, StoredRow row) {
+    this.scanner = scanner;
+    this.views = views;
+    this.row = row;
+    index = scanner.index();
+    rowFinder = scanner.rowFinder();
+    rowKeys = scanner.rowKeys();
+    ImportTask task = row.parse(ImportTask.parser());
+    prefix = task.getPrefix();
+    lastSecond =
+        task.getCutoffEpochSecond() == 0
+            ? task.getRequestEpochSecond()
+            : task.getCutoffEpochSecond();
+    // A store that lags past its bound can show an older object whose retained tombstone is pruned.
+    ReconcilerConfig config = scanner.recorder().config();
+    firstSecond =
+        Math.min(
+            lastSecond - config.getConcurrentWriteDelay().toSeconds(),
+            scanner.clock().estimateTime().latestSecond()
+                - config.tombstoneRetention().toSeconds());
+  }
+
+  /** Fails with a {@link ConflictException} if the task must run again. */
+  CompletableFuture<Void> importObjects() {
+    if (!StoreProbe.isWithinKeyLimit(prefix)) {
+      return completedFuture(null);
+    }
+    var since = new AtomicLong();
+    return ListPages.visit(
+        request -> {
+          since.set(index.getLatestTimestamp());
+          return scanner.probe().listPage(request);
+        },
+        ListRequest.ofPrefix(prefix),
+        page ->
+            removeHidden(page.objects().stream().filter(this::isCandidate).toList())
+                .thenCompose(objects -> importPage(objects, since.get()))
+                .thenApply(unused -> true));
+  }
+
+  /** The removal of a directory in a temporary one leaves no retained tombstone. */
+  private boolean isCandidate(ObjectSummary object) {
+    String key = object.key();
+    long second = object.lastModified().getEpochSecond();
+    return second >= firstSecond
+        && second <= lastSecond
+        && !key.endsWith("/")
+        && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)
+        && KeySightings.isPath(key)
+        && NamespacePath.parse("/" + key).getParent().getParent().getNames().stream()
+            .noneMatch(WorkRecorder::isTemporaryName);
+  }
+
+  private CompletableFuture<List<ObjectSummary>> removeHidden(Collection<ObjectSummary> objects) {
+    return scanner.filter().filterObjects(objects, StoreFilter.LATEST_CUTOFF, /* since= */ 0);
+  }
+
+  private CompletableFuture<Void> importPage(List<ObjectSummary> objects, long since) {
+    CompletableFuture<Void> imported = completedFuture(null);
+    for (Map.Entry<String, List<ObjectSummary>> siblings :
+        Multimaps.asMap(
+                Multimaps.index(objects, object -> ReconcilerKeys.getParentPrefix(object.key())))
+            .entrySet()) {
+      imported =
+          imported
+              .thenCompose(unused -> index.takeTimestamp())
+              .thenCompose(
+                  timestamp ->
+                      new SiblingImport(siblings.getKey(), siblings.getValue(), since, timestamp)
+                          .run());
+    }
+    return imported;
+  }
+
+  /** One transaction, which adds the objects of one directory and its missing ancestors. */
+  private final class SiblingImport {
+    private final NamespacePath parentPath;
+    private final List<ObjectSummary> objects;
+    private final List<String> keys;
+    private final long since;
+    private final long timestamp;
+    private final Transaction transaction = index.beginBackgroundTransaction();
+
+    /**
+     * {@code since} precedes the LIST that showed {@code objects}, and {@code timestamp} follows
+     * it.
+     */
+    SiblingImport(String parentPrefix, List<ObjectSummary> objects, long since, long timestamp) {
+      this.parentPath = NamespacePath.parse("/" + parentPrefix);
+      this.objects = objects;
+      this.keys = Lists.transform(objects, ObjectSummary::key);
+      this.since = since;
+      this.timestamp = timestamp;
+    }
+
+    CompletableFuture<Void> run() {
+      return requireNoPendingRemoval()
+          .thenCompose(unused -> rowFinder.findOwned(keys))
+          .thenCompose(
+              owned ->
+                  requireNoLaterDelete()
+                      .thenCompose(
+                          unused ->
+                              removeHidden(
+                                  objects.stream()
+                                      .filter(object -> !owned.containsKey(object.key()))
+                                      .toList())))
+          .thenCompose(
+              visible ->
+                  visible.isEmpty()
+                      ? completedFuture(null)
+                      : findNearestDirectory(parentPath)
+                          .thenCompose(directory -> readSlotsAndCommit(directory, visible)));
+    }
+
+    /** The tombstones of a directory that was deleted as empty are retained only by its purge. */
+    private CompletableFuture<Void> requireNoPendingRemoval() {
+      String parentPrefix = parentPath.toPrefix();
+      return rowFinder
+          .isPrefixLocked(parentPrefix)
+          .thenCompose(
+              locked -> {
+                retryIf(locked);
+                return rowFinder.scanRows(
+                    rowKeys.getPartitions(),
+                    Table.DELETED_DIRECTORY.newKey(),
+                    purges -> {
+                      for (StoredRow purge : purges) {
+                        DirectoryTask task = purge.parse(DirectoryTask.parser());
+                        retryIf(
+                            Removals.isNonRecursive(task.getRemoval())
+                                && parentPrefix.startsWith(task.getPrefix()));
+                      }
+                      return completedFuture(true);
+                    });
+              });
+    }
+
+    /** The delete of an absent key writes its retained tombstone, and then looks for an entry. */
+    private CompletableFuture<Void> requireNoLaterDelete() {
+      return rowFinder
+          .findRows(keys, rowKeys::locateRetainedAtPath)
+          .thenAccept(
+              retained -> {
+                retained.values().forEach(tombstone -> tombstone.requireUnchanged(transaction));
+                keys.stream()
+                    .filter(key -> !retained.containsKey(key))
+                    .forEach(key -> rowKeys.locateRetainedAtPath(key).requireAbsent(transaction));
+              });
+    }
+
+    private CompletableFuture<IndexedDirectory> findNearestDirectory(NamespacePath path) {
+      return scanner
+          .namespace()
+          .getPaths()
+          .locate(path, timestamp)
+          .thenCompose(
+              location ->
+                  location instanceof Location.Directory found
+                      ? completedFuture(found.directory())
+                      : findNearestDirectory(path.getParent()));
+    }
+
+    private CompletableFuture<Void> readSlotsAndCommit(
+        IndexedDirectory directory, List<ObjectSummary> visible) {
+      List<String> missingNames =
+          parentPath.getNames().subList(directory.pathIds().size(), parentPath.getNames().size());
+      List<String> names =
+          missingNames.isEmpty()
+              ? Lists.transform(visible, object -> ReconcilerKeys.getLastName(object.key()))
+              : missingNames.subList(0, 1);
+      return views
+          .readSlots(directory, names, timestamp)
+          .thenCompose(
+              found -> {
+                DirectoryView view = found.orElseThrow();
+                if (view.merged()) {
+                  // One with a cutoff reads another prefix until its prefix lock has imported it.
+                  retryIf(directory.getCutoffSecond() != StoreRecords.NO_CUTOFF);
+                  return completedFuture(null);
+                }
+                Map<String, Entry> files = selectFiles(view, missingNames, visible);
+                return files.isEmpty()
+                    ? completedFuture(null)
+                    : index
+                        .allocateNumbers(missingNames.size())
+                        .thenCompose(
+                            number ->
+                                commitFiles(
+                                    view, addDirectories(view, missingNames, number), files));
+              });
+    }
+
+    private Map<String, Entry> selectFiles(
+        DirectoryView view, List<String> missingNames, List<ObjectSummary> visible) {
+      Map<String, Entry> files = new LinkedHashMap<>();
+      for (ObjectSummary object : visible) {
+        String name = ReconcilerKeys.getLastName(object.key());
+        if (missingNames.isEmpty()
+            ? view.getSlot(name).getVersion() == 0
+            : !hidesObjectUnder(view.getSlot(missingNames.get(0)), object)) {
+          Entry.Builder file = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
+          // The renames that brought the directory to this path did not move the object.
+          long renameSecond = view.directory().getRenameDates().findLastRename(file.build());
+          retryIf(renameSecond >= scanner.clock().estimateTime().earliestSecond());
+          file.getFileBuilder().setReturnedEpochSecond(renameSecond);
+          files.put(name, file.build());
+          rowKeys.locateOwnershipRow(object.key()).requireAbsent(transaction);
+        }
+      }
+      return files;
+    }
+
+    /**
+     * Returns the id of the last of {@code names}, which are nested, or else that of {@code view}.
+     */
+    private long addDirectories(DirectoryView view, List<String> names, long firstNumber) {
+      long parentId = view.directory().getId();
+      for (int i = 0; i < names.size(); i++) {
+        var slot = new SlotKey(parentId, names.get(i));
+        if (i == 0 && view.getSlot(slot.name()).hasTombstone()) {
+          view.requireUnchanged(transaction, slot.name());
+        } else if (i == 0) {
+          transaction.requireEmptySince(slot, timestamp);
+        }
+        parentId =
+            DirectoryIds.create(
+                firstNumber + i, /* backed= */ false, transaction.getPartition(slot));
+        PathResolver.putLink(transaction, parentId, slot);
+        transaction.putEntry(
+            slot,
+            Entry.newBuilder()
+                .setDirectory(DirectoryEntry.newBuilder().setDirectoryId(parentId))
+                .build());
+      }
+      return parentId;
+    }
+
+    private CompletableFuture<Void> commitFiles(
+        DirectoryView view, long directoryId, Map<String, Entry> files) {
+      row.requireUnchanged(transaction);
+      view.requireUnmoved(transaction);
+      // The directory may have been empty, in which case its marker is now obsolete.
+      scanner
+          .recorder()
+          .addSlotTask(transaction, view.getSlotKey(ReconcilerKeys.MARKER_NAME), Duration.ZERO);
+      return scanner
+          .namespace()
+          .getOverlay()
+          .adopt(transaction, directoryId, files, since)
+          .thenCompose(
+              unused -> {
+                files
+                    .keySet()
+                    .forEach(
+                        name -> transaction.requireMerged(new SlotKey(directoryId, name), false));
+                return transaction.commit();
+              })
+          .thenRun(
+              () ->
+                  scanner
+                      .monitor()
+                      .countEvents(ReconcilerMonitor.Event.IMPORTED_ENTRY, files.size()));
+    }
+
+    private void retryIf(boolean pending) {
+      if (pending) {
+        throw new ConflictException("A rename or delete is pending at " + parentPath);
+      }
+    }
+  }
+
+  private static boolean hidesObjectUnder(Slot slot, ObjectSummary object) {
+    return slot.hasEntry()
+        || (slot.hasTombstone()
+            && object.lastModified().getEpochSecond()
+                <= Removals.getSubtreeSecond(slot.getRemoval()));
+  }
+}
