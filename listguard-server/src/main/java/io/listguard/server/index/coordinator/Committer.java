@@ -45,6 +45,7 @@ public final class Committer {
   private final TimestampSource timestamps;
   private final LayoutCache layouts;
   private final ConcurrencyLimiter twoPhaseLimiter;
+  private final LockTimeout lockTimeout;
 
   public Committer(
       Scheduler scheduler,
@@ -58,6 +59,7 @@ public final class Committer {
     this.timestamps = timestamps;
     this.layouts = layouts;
     this.twoPhaseLimiter = new ConcurrencyLimiter(scheduler, MAX_TWO_PHASE_COUNT);
+    this.lockTimeout = new LockTimeout(scheduler);
   }
 
   TwoPhaseCommit beginTwoPhase(boolean background, boolean deferrable) {
@@ -65,7 +67,8 @@ public final class Committer {
         TransactionId.newBuilder()
             .setStartTimestamp(timestamps.getLatestTimestamp())
             .setRandom(scheduler.getRandom().nextLong());
-    return new TwoPhaseCommit(sequencer, partitions, id.build(), background, deferrable);
+    return new TwoPhaseCommit(
+        sequencer, partitions, lockTimeout, id.build(), background, deferrable);
   }
 
   CompletableFuture<Long> commit(

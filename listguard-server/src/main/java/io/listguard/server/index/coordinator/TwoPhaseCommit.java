@@ -33,10 +33,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * ends whether or not its coordinator survives.
  */
 final class TwoPhaseCommit {
-  private static final Duration BASE_TIMEOUT = Duration.ofMillis(1500);
-
   private final SequencerClient sequencer;
   private final PartitionClient partitions;
+  private final LockTimeout lockTimeout;
   private final TransactionId id;
   private final boolean background;
   private final boolean deferrable;
@@ -48,11 +47,13 @@ final class TwoPhaseCommit {
   TwoPhaseCommit(
       SequencerClient sequencer,
       PartitionClient partitions,
+      LockTimeout lockTimeout,
       TransactionId id,
       boolean background,
       boolean deferrable) {
     this.sequencer = sequencer;
     this.partitions = partitions;
+    this.lockTimeout = lockTimeout;
     this.id = id;
     this.background = background;
     this.deferrable = deferrable;
@@ -68,7 +69,7 @@ final class TwoPhaseCommit {
    * @param totalWeight the size of the whole transaction, which extends its timeout
    */
   CompletableFuture<List<Void>> prepare(Map<Integer, List<Update>> chunks, long totalWeight) {
-    long timeoutMillis = BASE_TIMEOUT.toMillis() + totalWeight / 4;
+    long timeoutMillis = lockTimeout.getDuration().toMillis() + totalWeight / 4;
     lockDeadlineNanos =
         partitions.getScheduler().nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
     return Futures.mapAll(
@@ -129,6 +130,9 @@ final class TwoPhaseCommit {
             outcome -> {
               resolve(outcome);
               if (!outcome.hasCommitTimestamp()) {
+                if (haveLocksExpired()) {
+                  lockTimeout.recordExpiry();
+                }
                 throw new ConflictException(
                     "The transaction timed out, or a directory on its path may have moved");
               }
@@ -136,14 +140,18 @@ final class TwoPhaseCommit {
             });
   }
 
+  private boolean haveLocksExpired() {
+    return partitions.getScheduler().nanoTime() - lockDeadlineNanos >= 0;
+  }
+
   /** The partitions would do the same, but only when the locks time out. */
   private void resolveUnknownOutcome() {
     Scheduler scheduler = partitions.getScheduler();
-    if (scheduler.nanoTime() - lockDeadlineNanos < 0) {
+    if (!haveLocksExpired()) {
       Futures.addCallback(
           sequencer.abort(id),
           this::resolve,
-          failure -> scheduler.schedule(BASE_TIMEOUT, this::resolveUnknownOutcome));
+          failure -> scheduler.schedule(LockTimeout.BASE, this::resolveUnknownOutcome));
     }
   }
 
