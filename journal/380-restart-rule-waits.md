@@ -7,10 +7,13 @@
 A new replica waited for every target node, because it might be a lost disk. If one of them failed first, the target had no majority, and one fault stopped the group.
 
 **Fix.** A node marks a group as current while it has no replica of it, once every member has reported the node's own topology version to this process.
-No later move can have begun then, so the node has nothing to forget. Its next replica of that group starts at once. The first moves to a node that
-has just been added or has rebooted still wait as before.
+No later move can have begun then, so the node has nothing to forget. Its next replica of that group starts at once.
 
-**Test.** `ReplicationIT.groupServesIfAMemberFailsAsAMoveStarts`. **Cost.** Not measured.
+That left out the first moves to a node that had just been added or had rebooted, because the planner began them in the same step. So each node now reports the groups that it has not marked,
+and the planner waits for the mark. Only a move that replaces a member that is down does not wait, since that member cannot agree.
+
+**Tests.** `ReplicationIT.groupServesIfAMemberFailsAsAMoveStarts` and `TopologyPlannerTest.onlyARebuildStartsBeforeItsNewNodeIsExemptFromTheRestartRule`.
+**Cost.** The first move starts a few pings later. Not measured.
 
 ## A reboot while another node is down: open
 

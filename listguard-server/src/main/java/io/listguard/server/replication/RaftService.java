@@ -115,6 +115,9 @@ final class RaftService {
       state.addLeaderTerms(leadership == null ? 0 : leadership.getTerm());
       state.addEndedTerms(replica == null ? Long.MAX_VALUE : replica.getLastEndedTerm());
       state.addSettledEpochs(replica == null ? 0 : replica.getSettledEpoch());
+      if (!host.mark().isCurrent(groupId)) {
+        state.addUnprovenGroupIds(groupId);
+      }
     }
     return state.build();
   }

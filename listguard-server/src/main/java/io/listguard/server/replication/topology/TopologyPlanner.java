@@ -26,6 +26,7 @@ public final class TopologyPlanner {
   public static final int MAX_CONCURRENT_MOVES = 3;
 
   private record Move(
+      int groupId,
       GroupRecord.Builder group,
       List<Integer> targetIds,
       boolean drains,
@@ -168,13 +169,33 @@ public final class TopologyPlanner {
 
   private void startMoves() {
     while (countMoves() < MAX_CONCURRENT_MOVES) {
-      Optional<Move> best = listMoves().stream().filter(Move::isUseful).max(Move.PRIORITY);
+      List<Move> useful = listMoves().stream().filter(Move::isUseful).toList();
+      Optional<Move> best =
+          useful.stream()
+              .max(Move.PRIORITY)
+              .filter(this::areNewNodesExempt)
+              .or(() -> useful.stream().filter(this::replacesDownNodes).max(Move.PRIORITY));
       if (best.isEmpty()) {
         return;
       }
       GroupRecord.Builder group = best.get().group;
       setMembers(group, best.get().targetIds, List.copyOf(group.getTargetIdsList()));
     }
+  }
+
+  /**
+   * Under the restart rule a new replica waits for every member, so one failure would stop the
+   * group. A node is exempted within a few pings, unless a member is down.
+   */
+  private boolean areNewNodesExempt(Move move) {
+    return move.targetIds.stream()
+        .filter(id -> !move.group.getTargetIdsList().contains(id))
+        .map(id -> Objects.requireNonNull(reachableNodes.get(id)))
+        .noneMatch(state -> state.getUnprovenGroupIdsList().contains(move.groupId));
+  }
+
+  private boolean replacesDownNodes(Move move) {
+    return !reachableNodes.keySet().containsAll(move.group.getTargetIdsList());
   }
 
   private List<Move> listMoves() {
@@ -198,7 +219,8 @@ public final class TopologyPlanner {
           int loadGap =
               fromIds.stream().mapToInt(load::count).sum()
                   - toIds.stream().mapToInt(load::count).sum();
-          moves.add(new Move(group, targetIds, !isActive(fromIds.get(0)), zoneGain, loadGap));
+          moves.add(
+              new Move(groupId, group, targetIds, !isActive(fromIds.get(0)), zoneGain, loadGap));
         }
       }
     }

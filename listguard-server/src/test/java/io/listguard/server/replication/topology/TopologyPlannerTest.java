@@ -11,6 +11,7 @@ import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,6 +100,28 @@ final class TopologyPlannerTest {
     assertThat(
             Topologies.describeProgress(runPlanner(blocked, 0), change, reachableIds).getComplete())
         .isTrue();
+  }
+
+  @Example
+  void onlyARebuildStartsBeforeItsNewNodeIsExemptFromTheRestartRule() {
+    Topology added = Topologies.changeMembers(createTopology(3), createAddition(3).build());
+    NodeState exempt = NodeState.getDefaultInstance();
+    NodeState unproven =
+        NodeState.newBuilder()
+            .addAllUnprovenGroupIds(IntStream.range(0, GROUP_COUNT).boxed().toList())
+            .build();
+
+    assertThat(
+            TopologyPlanner.planNextStep(
+                    added, Map.of(0, exempt, 1, exempt, 2, exempt, 3, unproven), Set.of())
+                .getGroupsList())
+        .allMatch(group -> group.getPreviousIdsCount() == 0);
+    assertThat(
+            TopologyPlanner.planNextStep(
+                    added, Map.of(0, exempt, 1, exempt, 3, unproven), Set.of(2))
+                .getGroupsList())
+        .filteredOn(group -> group.getPreviousIdsCount() > 0)
+        .hasSize(TopologyPlanner.MAX_CONCURRENT_MOVES);
   }
 
   @Example
