@@ -10,3 +10,6 @@
 as those of version 1 do. Its retained tombstones cannot be recovered.
 
 **Tests.** `RestoreTest.aCommandOfWireVersionTwoIsRefused` and `aFileWithoutRowPagesRestoresNoDeletedFile`. **Cost.** The command must be upgraded with the nodes.
+
+**Open (P98).** The upgrade notes promise that the clients of 0.1.0 keep working. The nodes could chain the pages of rows to the root's pages, which that command follows. But a complete backup also needs a scan
+before the snapshot, and a wait for imports that is longer than one request. That was not built, and `aCommandOfWireVersionTwoKeepsWorking` is marked as expected to fail.

@@ -8,8 +8,8 @@
 
 **Fix.** `token revoke` also writes an empty object under `.listguard/revocations/`. The request that finishes a restore or a recovery imports those and the backup's tokens.
 
-`recover` still has no protected paths, and a restore has those of its backup. Like the changes of K14, they exist only in the lost index.
+Later fixes [remove those objects again](560-revocation-objects-stay.md) and [keep the protections](561-protections-lost-with-the-index.md).
 
-**Test.** `BackupIT` revokes one token before its backup and one after it. The tester's script covers the caller's own token.
+**Tests.** `RestoreOfAccessRulesTest.aRevocationAfterTheBackupSurvivesTwoRestores` and `theBackupRevokesNoTokenBeforeTheLastRequestOfTheRestore`. `BackupIT` revokes one token before its backup and one after it.
 
 **Cost.** One object for each revoked token. During a store outage the revocation applies, but the command exits with 3.

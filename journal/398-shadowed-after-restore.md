@@ -1,10 +1,18 @@
-# A file that is renamed twice after the backup can be shadowed after the restore
+# A file that is renamed twice after the backup was shadowed after the restore
 
-**ID:** restore 1. **Found by** the new check of `RestoreModelTest`, in seed 35 of the first 60. Open.
+**ID:** restore 1. **Found by** the check of renamed files in `RestoreModelTest`, in seed 35 of the first 60.
 
-A directory is renamed after the backup, and converges. A file in it is then renamed, and a directory takes the file's name. The index is lost when the bucket has both `x` and `x/`.
-The restore prints `removed` for the file's path in the backup. It leaves the new parent to the store, where `x/` hides `x`, as in any bucket with both keys (K17).
-The bytes stay in the bucket.
+**Symptom.** A directory is renamed after the backup, and converges. A file in it is then renamed, and a directory takes the file's name. The index is lost when the bucket has both `x` and `x/`.
+The restore printed `removed` for the file's path in the backup, and its only object stayed hidden. `recover` hid it too.
 
-The restore could find the object only by listing every directory that its backup leaves to the store, which can be the whole bucket. That was not tried.
-The model's check was left strict, so a range of seeds can fail with this. `RestoreTest.aFileThatALaterDirectoryShadowsKeepsAName` is marked as expected to fail.
+**Cause.** Both left the new parent to the store without listing it. There `x/` hides `x`, as in any bucket with both keys (K17).
+
+**Fix.** `ShadowedObjectScanner` lists every prefix that is left to the store. A shadowed object that ListGuard wrote moves to lost+found, and any other is reported as `hidden`.
+
+Two cheaper options lost. Listing only the directories whose first objects are newer than the backup misses a rename into an old directory.
+Leaving the search to `fsck` misses directories too, because it limits the pages that it reads of those that only the store has.
+
+**Tests.** `RestoreTest.aFileThatALaterDirectoryShadowsKeepsAName`, for a restore and a recovery, and `aShadowedObjectIsReportedIfItsDirectoryIsOnALaterPage`.
+
+**Cost.** `restore` and `recover` list the whole bucket before the cluster serves: one request for each directory and each 1,000 keys, 16 directories at a time.
+That is at least 2 million requests for 2 billion objects. The duration was not measured.

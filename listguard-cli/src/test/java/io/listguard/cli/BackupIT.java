@@ -23,6 +23,7 @@ import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.server.NodeSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,8 +130,41 @@ class BackupIT {
         runCommand(restored, "await-converged", "/");
         assertThat(runCommand(restored, "fsck", "/")).matches("Checked \\d+ entries.\n");
         checkFiles(reader, earlierJobCount);
+        checkRunbookTokens(restored);
       }
     }
+  }
+
+  /** The runbook's commands for a leaked secret must work without {@code initial-admin}. */
+  private static void checkRunbookTokens(LocalCluster cluster) throws IOException {
+    String settingsFile = cluster.getDirectory().resolve("index-0/index-0.properties").toString();
+    String[] createAdmin =
+        readRunbookCommand("token create admin").replace("FILE", settingsFile).split(" ");
+    runCommand(cluster, createAdmin);
+    runCommand(cluster, "token", "revoke", "initial-admin");
+    String createGateway = readRunbookCommand("token create gateway") + " --config " + settingsFile;
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> runCommand(cluster, "token", "list"))
+                    .hasMessageContaining("revoked"));
+
+    String token = runCommand(cluster, createGateway.split(" ")).strip();
+    try (var gateway =
+        ListGuardClient.builder().environment(cluster.getEnvironment()).token(token).build()) {
+      var request = AdminRequest.newBuilder().setListKeyPairs(true).build();
+      assertThat(gateway.sendAdmin(request, TIMEOUT).getKeyPairs().getKeyPairsList()).isNotEmpty();
+    }
+  }
+
+  private static String readRunbookCommand(String start) throws IOException {
+    return Pattern.compile("`listguard (" + start + " [^`]*)`")
+        .matcher(Files.readString(Path.of("../docs/operating/operations.md")))
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
   }
 
   private LocalCluster startSuccessor(LocalCluster old) throws IOException {

@@ -161,7 +161,7 @@ public final class TokenRegistry {
         .thenApply(unused -> signer.createToken(principal));
   }
 
-  CompletableFuture<TokenList> revokeToken(String id) {
+  public CompletableFuture<TokenList> revokeToken(String id) {
     return commitRevocation(id)
         .thenCompose(
             tokens ->

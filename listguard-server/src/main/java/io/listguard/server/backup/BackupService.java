@@ -16,11 +16,14 @@ import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.BackupTokens;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.ProtectedPath;
+import io.listguard.protocol.wire.ProtectedPathList;
 import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreView;
@@ -28,9 +31,12 @@ import io.listguard.server.reconciler.BackupRows;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.rpc.RequestHandler;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Answers the requests of backup.proto. The caller keeps the state, so any node serves any step.
@@ -86,14 +92,15 @@ public final class BackupService {
 
     return Futures.recover(
         reconciler
-            .requireLatestAttempt(request.getAttemptTimestamp())
-            .thenCompose(unused -> runOperation(request))
+            .enterPhase(request.getAttemptTimestamp(), request.getPhase())
+            .thenCompose(precondition -> runOperation(request, precondition))
             .thenApply(BackupResponse.Builder::build),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(StoreView.toRequestException(failure)));
   }
 
-  private CompletableFuture<BackupResponse.Builder> runOperation(BackupRequest request) {
+  private CompletableFuture<BackupResponse.Builder> runOperation(
+      BackupRequest request, Consumer<Transaction> precondition) {
     var response = BackupResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case BEGIN_BACKUP -> createHeader().thenApply(response::setHeader);
@@ -113,18 +120,41 @@ public final class BackupService {
               .thenCompose(
                   unused -> protectedPaths.restorePaths(request.getRestoreProtectedPaths()))
               .thenApply(unused -> response);
-      case ERASE_PAGE -> reconciler.erasePage().thenApply(response::setErased);
+      case ERASE_PAGE -> reconciler.erasePage(precondition).thenApply(response::setErased);
       case WRITE_PAGE ->
           reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);
       case RESTORE_ROWS ->
-          reconciler.writeRows(request.getRestoreRows()).thenApply(unused -> response);
+          reconciler
+              .writeRows(request.getRestoreRows(), precondition)
+              .thenApply(unused -> response);
       case FINISH_RESTORE ->
           reconciler
-              .finishRestore(() -> importTokens(request.getFinalTokens()))
+              .finishRestore(
+                  () ->
+                      importProtections()
+                          .thenCompose(unused -> importTokens(request.getFinalTokens())))
               .thenApply(unused -> response);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
     };
+  }
+
+  /** Either source can be the later, so the stricter protection of a path comes last and wins. */
+  private CompletableFuture<Void> importProtections() {
+    return reconciler
+        .readInheritedProtections()
+        .thenCombine(
+            protectedPaths.listPaths(NamespacePath.ROOT),
+            (inherited, restored) ->
+                Stream.concat(inherited.stream(), restored.getPathsList().stream())
+                    .sorted(Comparator.comparing(ProtectedPath::getAllowS3Deletes).reversed())
+                    .toList())
+        .thenCompose(
+            paths ->
+                paths.isEmpty()
+                    ? completedFuture(null)
+                    : protectedPaths.restorePaths(
+                        ProtectedPathList.newBuilder().addAllPaths(paths).build()));
   }
 
   private CompletableFuture<TokenList> importTokens(BackupTokens backup) {

@@ -38,6 +38,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ final class BucketContents {
   private final Set<String> sourceKeys = ConcurrentHashMap.newKeySet();
   private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
   private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
+  private final Set<String> uncomparedPrefixes = new ConcurrentSkipListSet<>();
   private boolean hasRows;
 
   BucketContents(BackupConnection connection, BackupHeader header) {
@@ -259,19 +262,33 @@ final class BucketContents {
 
   private ListPage listAllPages(ListRequest request) throws IOException {
     var all = new ListPage(new ArrayList<>(), new ArrayList<>(), null);
+    visitPages(
+        request,
+        page -> {
+          all.objects().addAll(page.objects());
+          all.commonPrefixes().addAll(page.commonPrefixes());
+          return true;
+        });
+    return all;
+  }
+
+  /** Passes each page to {@code visitor} until it returns false. */
+  void visitPages(ListRequest request, Predicate<ListPage> visitor) throws IOException {
     if (Utf8.encodedLength(request.prefix()) <= ObjectStore.MAX_KEY_BYTES) {
       connection.callStore(
           store ->
               ListPages.visit(
-                  store::listObjects,
-                  request,
-                  page -> {
-                    all.objects().addAll(page.objects());
-                    all.commonPrefixes().addAll(page.commonPrefixes());
-                    return completedFuture(true);
-                  }));
+                  store::listObjects, request, page -> completedFuture(visitor.test(page))));
     }
-    return all;
+  }
+
+  /** Records that the new index has no entry at or under {@code prefix}, which the store lists. */
+  void addUncomparedPrefix(String prefix) {
+    uncomparedPrefixes.add(prefix);
+  }
+
+  Set<String> getUncomparedPrefixes() {
+    return uncomparedPrefixes;
   }
 
   void addUnreferenced(ObjectSummary object) {

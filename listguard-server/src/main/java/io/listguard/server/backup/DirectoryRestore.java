@@ -219,7 +219,13 @@ final class DirectoryRestore {
       }
       if (staysMerged() && !hasSlot(name)) {
         target.createIfAbsent();
-        if (object != null && isAdded(object)) {
+        if (level.directoryNames().contains(name)) {
+          bucket.addUncomparedPrefix(target.getPrefix() + name + "/");
+          if (object != null) {
+            new ShadowedObjectScanner(bucket).addIfShadowed(object);
+          }
+        }
+        if (object != null && isAdded(object) && bucket.findUnreferenced(object.key()) == null) {
           reportDifference(Difference.Kind.ADDED, name, object.key());
         }
         continue;

@@ -46,7 +46,7 @@ public final class Restore {
     void run(DirectoryRestore directory) throws IOException;
   }
 
-  private final BackupConnection connection;
+  private final RestoreAttempt connection;
   private final BackupHeader header;
   private final Consumer<Difference> report;
   private final BucketContents bucket;
@@ -73,17 +73,19 @@ public final class Restore {
     restore.restoreRetainedTombstones(file);
     restore.comparePages(file);
     restore.finishDirectories();
+    restore.findShadowedObjects(restore.bucket.getUncomparedPrefixes());
     restore.restoreOwnedKeys(file);
     restore.finishRestore(clusterId);
   }
 
-  /** Leaves the root merged with the bucket, and gives the staging objects entries. */
+  /** Leaves the root merged with the bucket, and gives staging and shadowed objects entries. */
   public static void recoverFromBucket(BackupConnection connection, Consumer<Difference> report)
       throws IOException {
     var header = BackupHeader.newBuilder().setCutoffEpochSecond(Long.MAX_VALUE).build();
     var restore = new Restore(connection, header, report);
     String clusterId = restore.takeOverBucket(keys -> Set.of());
     restore.finishDirectories();
+    restore.findShadowedObjects(Set.of(""));
     restore.finishRestore(clusterId);
   }
 
@@ -123,6 +125,7 @@ public final class Restore {
     do {
       erased = connection.sendRequest(BackupRequest.newBuilder().setErasePage(true)).getErased();
     } while (erased);
+    connection.advancePhase();
   }
 
   /** Returns those of {@code keys} that are the natural keys of files with another object. */
@@ -174,6 +177,7 @@ public final class Restore {
             sendRows(page.getRows(), /* followsPrunes= */ false);
           }
         });
+    connection.advancePhase();
     BackupReader.readFile(
         file,
         page -> {
@@ -184,6 +188,7 @@ public final class Restore {
                 RowPage.newBuilder().addAllRetainedKeys(keys).build(), /* followsPrunes= */ true);
           }
         });
+    connection.advancePhase();
   }
 
   private void sendRows(RowPage page, boolean followsPrunes) throws IOException {
@@ -222,11 +227,30 @@ public final class Restore {
   private TaskRunner.Task createComparison(DirectoryRestore directory) {
     return () -> {
       List<DirectoryRestore> discovered = directory.compareWithBucket();
-      long count = directoryCount.incrementAndGet();
-      if (count % DIRECTORIES_PER_PROGRESS_REPORT == 0) {
-        connection.reportProgress("Compared " + count + " directories with the bucket");
-      }
+      countDirectory();
       return discovered.stream().map(this::createComparison).toList();
+    };
+  }
+
+  private void countDirectory() {
+    long count = directoryCount.incrementAndGet();
+    if (count % DIRECTORIES_PER_PROGRESS_REPORT == 0) {
+      connection.reportProgress("Compared " + count + " directories with the bucket");
+    }
+  }
+
+  private void findShadowedObjects(Set<String> prefixes) throws IOException {
+    for (String prefix : prefixes) {
+      tasks.startTask(createScan(prefix));
+    }
+    tasks.awaitTasks();
+  }
+
+  private TaskRunner.Task createScan(String prefix) {
+    return () -> {
+      List<String> children = new ShadowedObjectScanner(bucket).scanLevel(prefix);
+      countDirectory();
+      return children.stream().map(this::createScan).toList();
     };
   }
 

@@ -7,20 +7,28 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** A connection whose requests name the attempt of the takeover that it has received. */
+/** A connection whose requests name their phase, and the attempt of the received takeover. */
 final class RestoreAttempt implements BackupConnection {
   private final BackupConnection connection;
   private volatile long attemptTimestamp;
+  private final AtomicInteger phase = new AtomicInteger();
 
   RestoreAttempt(BackupConnection connection) {
     this.connection = connection;
   }
 
+  /** From the next request on, the cluster refuses late copies of the earlier ones. */
+  void advancePhase() {
+    phase.incrementAndGet();
+  }
+
   @Override
   public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
-    BackupResponse response = connection.sendRequest(request.setAttemptTimestamp(attemptTimestamp));
+    BackupResponse response =
+        connection.sendRequest(request.setAttemptTimestamp(attemptTimestamp).setPhase(phase.get()));
     if (response.hasTakeover()) {
       attemptTimestamp = response.getTakeover().getAttemptTimestamp();
     }

@@ -380,19 +380,33 @@ public final class BucketOwnership {
             });
   }
 
-  /** Terms only grow, because another node may rely on the recorded ones. */
+  /** The durations only grow, because another node may rely on the recorded ones. */
   private CompletableFuture<Void> extendTerms(Listing listing) {
     SettledTerms known = settledTerms;
-    if (known == null
-        || !known.etag().equals(listing.own().orElseThrow().etag())
-        || known.terms().equals(Optional.of(getRequiredTerms()))) {
+    if (known == null || !known.etag().equals(listing.own().orElseThrow().etag())) {
       return completedFuture(null);
     }
-    return objects.putOwnObject(getRequiredTerms(), listing).thenRun(() -> {});
+    return new AccessRules(config, index, objects)
+        .updateTerms(getRequiredTerms(known), listing)
+        .thenCompose(
+            required ->
+                known.terms().equals(Optional.of(required))
+                    ? completedFuture(null)
+                    : objects.putOwnObject(required, listing).thenRun(() -> {}));
   }
 
-  private OwnershipTerms getRequiredTerms() {
-    return Optional.ofNullable(settledTerms)
+  /** Returns the terms of the owners that this cluster took the bucket over from. */
+  public CompletableFuture<OwnershipTerms> readInheritedTerms() {
+    return readRows()
+        .thenApply(
+            rows ->
+                Optional.ofNullable(rows.get(INTENT))
+                    .map(row -> row.parse(OwnershipTerms.parser()))
+                    .orElse(OwnershipTerms.getDefaultInstance()));
+  }
+
+  private OwnershipTerms getRequiredTerms(@Nullable SettledTerms known) {
+    return Optional.ofNullable(known)
         .flatMap(SettledTerms::terms)
         .map(recorded -> OwnershipObjects.mergeTerms(recorded, ownTerms))
         .orElse(ownTerms);
@@ -410,7 +424,7 @@ public final class BucketOwnership {
               }
               LOG.warn("{}", describeMissingObject());
               lastWithoutOwner = first;
-              return objects.putOwnObject(getRequiredTerms(), second).thenRun(() -> {});
+              return objects.putOwnObject(getRequiredTerms(settledTerms), second).thenRun(() -> {});
             });
   }
 
@@ -441,6 +455,8 @@ public final class BucketOwnership {
                     : objects.putOwnObject(
                         ownTerms.toBuilder()
                             .addAllPredecessors(intent.getPredecessorsList())
+                            .addAllRevocations(intent.getRevocationsList())
+                            .addAllProtectedPaths(intent.getProtectedPathsList())
                             .setStartEpochSecond(intent.getStartEpochSecond())
                             .build(),
                         listing))

@@ -22,6 +22,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.ownership.OwnershipObjects.Listing;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -70,21 +71,41 @@ public record BucketTakeover(
             });
   }
 
-  /** A later attempt erases this one's pages, after the delay of its takeover. */
-  public CompletableFuture<Void> requireLatestAttempt(long attemptTimestamp) {
+  /**
+   * Fails if a later attempt or phase has begun. Returns the precondition that none has, for a
+   * transaction that would undo their writes.
+   */
+  public CompletableFuture<Consumer<Transaction>> enterPhase(long attemptTimestamp, int phase) {
     if (attemptTimestamp == 0) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(transaction -> {});
     }
     return index
         .takeTimestamp()
         .thenCompose(now -> index.getRow(ATTEMPT.partition(), ATTEMPT.key(), now))
-        .thenAccept(
+        .thenCompose(
             row -> {
-              if (Rows.parse(Takeover.parser(), row.orElse(null)).getAttemptTimestamp()
-                  != attemptTimestamp) {
+              Takeover attempt = Rows.parse(Takeover.parser(), row.orElse(null));
+              if (attempt.getAttemptTimestamp() != attemptTimestamp) {
                 throw new RequestException(
                     ErrorCode.PRECONDITION_FAILED, "Another command has resumed this restore");
               }
+              if (attempt.getPhase() > phase) {
+                throw new RequestException(
+                    ErrorCode.PRECONDITION_FAILED, "The restore has left phase " + phase);
+              }
+              Consumer<Transaction> precondition =
+                  transaction ->
+                      transaction.requireRow(ATTEMPT.partition(), ATTEMPT.key(), row.orElse(null));
+              if (attempt.getPhase() == phase) {
+                return CompletableFuture.completedFuture(precondition);
+              }
+
+              Transaction transaction = index.beginTransaction();
+              precondition.accept(transaction);
+              ATTEMPT.put(transaction, attempt.toBuilder().setPhase(phase).build());
+              return transaction
+                  .commit()
+                  .thenCompose(unused -> enterPhase(attemptTimestamp, phase));
             });
   }
 

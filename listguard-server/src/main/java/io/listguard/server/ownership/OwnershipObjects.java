@@ -33,7 +33,7 @@ public record OwnershipObjects(
     Scheduler scheduler, ReconcilerConfig config, ObjectStore store, StoreProbe probe) {
   static final String PREFIX = NamespacePath.RESERVED_NAME + "/owners/";
 
-  private static final int MAX_OBJECT_BYTES = 4096;
+  private static final int MAX_OBJECT_BYTES = 16 << 20;
   private static final int MAX_PREDECESSORS = 64;
   private static final Pattern KEY_PATTERN =
       Pattern.compile(Pattern.quote(PREFIX) + "[0-9a-f]{1,16}");
@@ -114,11 +114,11 @@ public record OwnershipObjects(
 
   /** Returns the shortest terms that cover both. */
   static OwnershipTerms mergeTerms(OwnershipTerms first, OwnershipTerms second) {
-    List<Long> predecessors =
-        Stream.concat(first.getPredecessorsList().stream(), second.getPredecessorsList().stream())
-            .distinct()
-            .toList();
+    List<Long> predecessors = getUnion(first.getPredecessorsList(), second.getPredecessorsList());
     return OwnershipTerms.newBuilder()
+        .addAllRevocations(getUnion(first.getRevocationsList(), second.getRevocationsList()))
+        .addAllProtectedPaths(
+            getUnion(first.getProtectedPathsList(), second.getProtectedPathsList()))
         .addAllPredecessors(
             Iterables.skip(predecessors, Math.max(0, predecessors.size() - MAX_PREDECESSORS)))
         .setLifetimeMillis(Math.max(first.getLifetimeMillis(), second.getLifetimeMillis()))
@@ -126,6 +126,10 @@ public record OwnershipObjects(
         .setUnboundedCompletions(
             first.getUnboundedCompletions() || second.getUnboundedCompletions())
         .build();
+  }
+
+  static <T> List<T> getUnion(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
   public static Optional<OwnershipTerms> parseTerms(String text) {

@@ -14,13 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** One empty object for each revoked token, so that a revocation outlives the index. */
+/** One empty object for each revoked token, until {@link AccessRules} has recorded it. */
 public record RevocationObjects(ObjectStore store, StoreProbe probe, BucketOwnership ownership) {
-  private static final String PREFIX = NamespacePath.RESERVED_NAME + "/revocations/";
+  static final String PREFIX = NamespacePath.RESERVED_NAME + "/revocations/";
 
   /** Records a revocation that the index already has. */
   public CompletableFuture<Void> putRevocation(String secretFingerprint, String tokenId) {
-    String key = getPrefix(secretFingerprint) + tokenId;
+    String key = PREFIX + formatRevocation(secretFingerprint, tokenId);
     return ownership
         .requireNoConflict()
         .thenCompose(
@@ -35,20 +35,33 @@ public record RevocationObjects(ObjectStore store, StoreProbe probe, BucketOwner
         .thenRun(() -> {});
   }
 
+  /** Returns the ids that have an object, or that an earlier owner has recorded in its terms. */
   public CompletableFuture<List<String>> listRevokedIds(String secretFingerprint) {
-    String prefix = getPrefix(secretFingerprint);
-    List<String> tokenIds = new ArrayList<>();
-    return probe
-        .listObjects(
-            prefix,
-            page -> {
-              page.forEach(object -> tokenIds.add(object.key().substring(prefix.length())));
-              return completedFuture(true);
-            })
-        .thenApply(unused -> tokenIds);
+    String prefix = formatRevocation(secretFingerprint, "");
+    return listRevocations(probe)
+        .thenCombine(
+            ownership.readInheritedTerms(),
+            (listed, terms) ->
+                OwnershipObjects.getUnion(listed, terms.getRevocationsList()).stream()
+                    .filter(revocation -> revocation.startsWith(prefix))
+                    .map(revocation -> revocation.substring(prefix.length()))
+                    .toList());
   }
 
-  private static String getPrefix(String secretFingerprint) {
-    return PREFIX + secretFingerprint + "/";
+  /** Returns the keys without {@link #PREFIX}. */
+  static CompletableFuture<List<String>> listRevocations(StoreProbe probe) {
+    List<String> revocations = new ArrayList<>();
+    return probe
+        .listObjects(
+            PREFIX,
+            page -> {
+              page.forEach(object -> revocations.add(object.key().substring(PREFIX.length())));
+              return completedFuture(true);
+            })
+        .thenApply(unused -> revocations);
+  }
+
+  private static String formatRevocation(String secretFingerprint, String tokenId) {
+    return secretFingerprint + "/" + tokenId;
   }
 }

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** The reconciler's rows in a backup. They have no history, so they are read after its snapshot. */
 public final class BackupRows {
@@ -124,8 +125,8 @@ public final class BackupRows {
         .thenApply(rows -> rows.stream().map(row -> Rows.getText(row.address().key(), 1)).toList());
   }
 
-  CompletableFuture<Boolean> eraseRestoredPage() {
-    return new RestoreEraser(index, rowFinder).erasePage();
+  CompletableFuture<Boolean> eraseRestoredPage(Consumer<Transaction> precondition) {
+    return new RestoreEraser(index, rowFinder, precondition).erasePage();
   }
 
   public CompletableFuture<Boolean> isPrefixLocked(String prefix) {
@@ -227,15 +228,19 @@ public final class BackupRows {
   }
 
   /** Writes the rows of {@code keys}, whose retention starts again. */
-  CompletableFuture<Void> restoreRetained(List<RetainedKey> keys, boolean followsPrunes) {
+  CompletableFuture<Void> restoreRetained(
+      List<RetainedKey> keys, boolean followsPrunes, Consumer<Transaction> precondition) {
     return keys.isEmpty()
         ? completedFuture(null)
-        : index.takeTimestamp().thenCompose(now -> commitRetained(keys, followsPrunes, now));
+        : index
+            .takeTimestamp()
+            .thenCompose(now -> commitRetained(keys, followsPrunes, precondition, now));
   }
 
   private CompletableFuture<Void> commitRetained(
-      List<RetainedKey> keys, boolean followsPrunes, long now) {
+      List<RetainedKey> keys, boolean followsPrunes, Consumer<Transaction> precondition, long now) {
     Transaction transaction = index.beginTransaction();
+    precondition.accept(transaction);
     for (RetainedKey retained : keys) {
       // The removal of a directory hides objects only if it is older than a prune above it.
       long createdTimestamp =

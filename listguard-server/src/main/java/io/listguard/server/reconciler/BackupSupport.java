@@ -11,6 +11,8 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.protocol.wire.RestoredRows;
 import io.listguard.protocol.wire.Takeover;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The steps of a backup and of a restore that depend on the reconciler's rows. */
@@ -81,18 +84,26 @@ public final class BackupSupport {
         takeover.store(), takeover.objects().probe(), takeover.ownership());
   }
 
+  /** Returns the protections in the ownership objects that the takeover replaced. */
+  public CompletableFuture<List<ProtectedPath>> readInheritedProtections() {
+    return takeover
+        .ownership()
+        .readInheritedTerms()
+        .thenApply(OwnershipTerms::getProtectedPathsList);
+  }
+
   public CompletableFuture<Takeover> beginRestore(String backupId, long backupIncarnation) {
     return takeover.beginRestore(backupId, backupIncarnation);
   }
 
-  public CompletableFuture<Void> requireLatestAttempt(long attemptTimestamp) {
-    return takeover.requireLatestAttempt(attemptTimestamp);
+  public CompletableFuture<Consumer<Transaction>> enterPhase(long attemptTimestamp, int phase) {
+    return takeover.enterPhase(attemptTimestamp, phase);
   }
 
-  public CompletableFuture<Boolean> erasePage() {
+  public CompletableFuture<Boolean> erasePage(Consumer<Transaction> precondition) {
     return takeover
         .requireUnfinishedRestore()
-        .thenCompose(unused -> backupRows.eraseRestoredPage());
+        .thenCompose(unused -> backupRows.eraseRestoredPage(precondition));
   }
 
   public CompletableFuture<Void> requireUnfinishedRestore() {
@@ -103,13 +114,16 @@ public final class BackupSupport {
     return takeover.finishRestore(lastStep);
   }
 
-  public CompletableFuture<Void> writeRows(RestoredRows rows) {
+  public CompletableFuture<Void> writeRows(RestoredRows rows, Consumer<Transaction> precondition) {
     return takeover
         .requireUnfinishedRestore()
         .thenCompose(
             unused ->
                 getRows()
-                    .restoreRetained(rows.getPage().getRetainedKeysList(), rows.getFollowsPrunes()))
+                    .restoreRetained(
+                        rows.getPage().getRetainedKeysList(),
+                        rows.getFollowsPrunes(),
+                        precondition))
         .thenCompose(
             unused ->
                 getRows()

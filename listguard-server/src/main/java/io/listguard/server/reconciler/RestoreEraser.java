@@ -12,9 +12,10 @@ import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Erases what an interrupted restore wrote, because the bucket may have changed since. */
-record RestoreEraser(Index index, RowFinder rowFinder) {
+record RestoreEraser(Index index, RowFinder rowFinder, Consumer<Transaction> precondition) {
   private static final int PAGE_SIZE = 512;
   private static final List<Table> TABLES =
       List.of(
@@ -47,7 +48,7 @@ record RestoreEraser(Index index, RowFinder rowFinder) {
               if (read.slots().isEmpty()) {
                 return completedFuture(false);
               }
-              Transaction transaction = index.beginTransaction();
+              Transaction transaction = beginTransaction();
               read.slots()
                   .forEach(
                       named ->
@@ -77,7 +78,7 @@ record RestoreEraser(Index index, RowFinder rowFinder) {
   }
 
   private CompletableFuture<Boolean> deleteRows(Table table, List<StoredRow> rows) {
-    Transaction transaction = index.beginTransaction();
+    Transaction transaction = beginTransaction();
     for (StoredRow row : rows) {
       row.address().delete(transaction);
       if (table == Table.PARENT_LINK) {
@@ -85,5 +86,11 @@ record RestoreEraser(Index index, RowFinder rowFinder) {
       }
     }
     return transaction.commit().thenApply(unused -> true);
+  }
+
+  private Transaction beginTransaction() {
+    Transaction transaction = index.beginTransaction();
+    precondition.accept(transaction);
+    return transaction;
   }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 final class FixtureBackupConnection implements BackupConnection {
   Runnable beforePage = () -> {};
   Runnable beforeFinish = () -> {};
+  Consumer<BackupRequest> beforeRequest = request -> {};
 
   /** Runs once, before the first page of a directory. */
   Runnable afterSnapshot = () -> {};
@@ -39,6 +41,7 @@ final class FixtureBackupConnection implements BackupConnection {
 
   @Override
   public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
+    beforeRequest.accept(request.build());
     if (request.hasFinishRestore()) {
       beforeFinish.run();
     }

@@ -1,6 +1,7 @@
 package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
@@ -22,6 +23,8 @@ import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.bucket.rows.StagingKeys;
+import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.ownership.BucketOwnership;
@@ -37,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -355,6 +359,51 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  void aLateCopyOfTheEraseRequestRemovesNoRestoredFile() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    List<BackupRequest> requests = new ArrayList<>();
+    connection.beforeRequest = requests::add;
+    connection.beforeFinish =
+        () -> {
+          BackupRequest erase =
+              requests.stream().filter(BackupRequest::hasErasePage).findFirst().orElseThrow();
+          assertThatThrownBy(() -> connection.sendRequest(erase.toBuilder()))
+              .hasMessageContaining("has left phase");
+        };
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsEntry("d/staged", "staged");
+  }
+
+  @Test
+  void anEraseRequestThatIsPausedAfterItsCheckRemovesNoRestoredFile() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    BackupSupport support = fixture.cluster.getNode(0).services().reconciler().getBackupSupport();
+    List<Consumer<Transaction>> preconditions = new ArrayList<>();
+    connection.beforeRequest =
+        request -> {
+          if (request.hasErasePage()) {
+            preconditions.add(
+                fixture.world.await(
+                    support.enterPhase(request.getAttemptTimestamp(), request.getPhase())));
+          }
+        };
+    connection.beforeFinish =
+        () ->
+            assertThatThrownBy(() -> fixture.world.await(support.erasePage(preconditions.get(0))))
+                .hasCauseInstanceOf(ConflictException.class);
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsEntry("d/staged", "staged");
+  }
+
+  @Test
   void aSlowRequestOfTheOldClusterDeletesNothingAfterTheRestore() throws IOException {
     createFiles();
     fixture.putFile("/d/staged", "staged");
@@ -376,9 +425,9 @@ class RestoreTest extends RandomWorkloadTestBase {
     assertThat(getStoredContents()).isEqualTo(stored);
   }
 
-  @Test
-  @KnownIssue(id = "restore 1", failure = "listed contents after the restore")
-  void aFileThatALaterDirectoryShadowsKeepsAName() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatALaterDirectoryShadowsKeepsAName(boolean usesBackup) throws IOException {
     createFiles();
     Path file = writeBackup("backup");
     fixture.renamePath("/d", "/e");
@@ -389,13 +438,33 @@ class RestoreTest extends RandomWorkloadTestBase {
     fixture.world.runUntil(
         () -> !fixture.bucket.getControl().listTruth("e/kept/part").isEmpty(),
         Duration.ofMinutes(5));
-    replaceCluster();
-    restoreBackup(file);
+    Multiset<String> stored = replaceCluster();
+    if (usesBackup) {
+      restoreBackup(file);
+    } else {
+      Restore.recoverFromBucket(connection, differences::add);
+    }
 
     assertThat(fixture.listKeys())
         .map(key -> fixture.readFile("/" + key))
         .as("listed contents after the restore")
-        .contains("kept");
+        .containsOnlyOnce("kept");
+    checkConvergence(stored);
+    assertThat(readNamespace()).containsEntry("e/kept/part", "part");
+  }
+
+  @Test
+  void aShadowedObjectIsReportedIfItsDirectoryIsOnALaterPage() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    List.of("p/q/x", "p/q/x/y").forEach(key -> fixture.bucket.putObject(key, key));
+    for (int i = 0; i < 1000; i++) {
+      fixture.bucket.putObject("p/q/x-" + i, "");
+    }
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(describeDifferences()).containsExactly("HIDDEN /p/q/x");
   }
 
   @Test
@@ -422,6 +491,17 @@ class RestoreTest extends RandomWorkloadTestBase {
     connection.wireVersion = 2;
 
     assertThatThrownBy(() -> writeBackup("backup")).hasMessageContaining("Upgrade the command");
+  }
+
+  @Test
+  @KnownIssue(id = "P98", failure = "the backup with wire version 2")
+  void aCommandOfWireVersionTwoKeepsWorking() {
+    createFiles();
+    connection.wireVersion = 2;
+
+    assertThatCode(() -> writeBackup("backup"))
+        .as("the backup with wire version 2")
+        .doesNotThrowAnyException();
   }
 
   @Test

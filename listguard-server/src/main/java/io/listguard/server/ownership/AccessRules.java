@@ -1,0 +1,94 @@
+package io.listguard.server.ownership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import io.listguard.common.Futures;
+import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.protocol.wire.ProtectedPathList;
+import io.listguard.protocol.wire.TokenList;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.ownership.OwnershipObjects.Listing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies the protected paths and the revocations into the ownership object, for a restore.
+ *
+ * <p>Invariant: the object of a revocation is deleted only once every takeover, and every later
+ * version of the ownership object, will have that revocation.
+ */
+record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects objects) {
+  /**
+   * Returns {@code required} with the current rules.
+   *
+   * @param required has the revocations of the ownership object's version in {@code listing}
+   */
+  CompletableFuture<OwnershipTerms> updateTerms(OwnershipTerms required, Listing listing) {
+    return listRevocations(required)
+        .thenCompose(
+            listed -> deleteRecorded(listed, required, listing).thenApply(unused -> listed))
+        .thenCompose(
+            listed ->
+                readRow(Table.PROTECTED_PATHS)
+                    .thenApply(row -> Rows.parse(ProtectedPathList.parser(), row.orElse(null)))
+                    .thenApply(
+                        protections ->
+                            required.toBuilder()
+                                .clearRevocations()
+                                .addAllRevocations(
+                                    OwnershipObjects.getUnion(
+                                        required.getRevocationsList(), listed))
+                                .clearProtectedPaths()
+                                .addAllProtectedPaths(protections.getPathsList())
+                                .build()));
+  }
+
+  /** Only this cluster's revocations and its predecessors' can have objects. */
+  private CompletableFuture<List<String>> listRevocations(OwnershipTerms terms) {
+    return readRow(Table.TOKENS)
+        .thenCompose(
+            row ->
+                terms.getPredecessorsCount() == 0
+                        && Rows.parse(TokenList.parser(), row.orElse(null)).getRevokedIdsCount()
+                            == 0
+                    ? completedFuture(List.of())
+                    : RevocationObjects.listRevocations(objects.probe()));
+  }
+
+  /**
+   * A node that read an earlier version did so within a lag bound of this one. It has written its
+   * own object, or another version, within three request windows, which {@code listing} would show.
+   */
+  private CompletableFuture<Void> deleteRecorded(
+      List<String> listed, OwnershipTerms recorded, Listing listing) {
+    Duration minAge =
+        config
+            .lagBound()
+            .plus(config.clockMargin())
+            .multipliedBy(2)
+            .plus(config.getRequestWindow().multipliedBy(3));
+    if (!listing.others().isEmpty()
+        || listing.own().orElseThrow().lastModified().plus(minAge).isAfter(listing.startTime())) {
+      return completedFuture(null);
+    }
+    var revocations = ImmutableSet.copyOf(recorded.getRevocationsList());
+    return Futures.runAll(
+        listed.stream().filter(revocations::contains).toList(),
+        revocation -> objects.store().deleteObject(RevocationObjects.PREFIX + revocation, null));
+  }
+
+  private CompletableFuture<Optional<ByteString>> readRow(Table table) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            now -> index.getRow(ReconcilerKeys.GLOBAL_PARTITION, table.newKey().build(), now));
+  }
+}
