@@ -137,7 +137,7 @@ public final class TokenRegistry {
     return tokens;
   }
 
-  CompletableFuture<String> createToken(Principal principal) {
+  public CompletableFuture<String> createToken(Principal principal) {
     validatePrincipal(principal);
     String id = principal.getTokenId();
     return updateTokens(
@@ -201,24 +201,28 @@ public final class TokenRegistry {
                     .build());
   }
 
-  /** Adds the tokens and revocations of {@code backup}, if this cluster's secret signed them. */
+  /**
+   * Adds the tokens and revocations of {@code backup}, if this cluster's secret signed them, and
+   * the revocations that clusters with that secret have recorded in the bucket.
+   */
   public CompletableFuture<TokenList> importTokens(BackupTokens backup) {
-    if (!backup.getSecretFingerprint().equals(signer.getFingerprint())) {
-      return readTokens();
-    }
-    return mergeTokens(backup.getList());
-  }
-
-  /** Adds the revocations that clusters with the same secret have recorded in the bucket. */
-  public CompletableFuture<TokenList> importRevocations() {
+    TokenList signed =
+        backup.getSecretFingerprint().equals(signer.getFingerprint())
+            ? backup.getList()
+            : TokenList.getDefaultInstance();
     return revocations
         .listRevokedIds(signer.getFingerprint())
-        .thenCompose(ids -> mergeTokens(TokenList.newBuilder().addAllRevokedIds(ids).build()));
+        .thenCompose(ids -> mergeTokens(signed.toBuilder().addAllRevokedIds(ids).build()));
   }
 
   private CompletableFuture<TokenList> mergeTokens(TokenList added) {
     return updateTokens(
         tokens -> {
+          // A new cluster accepts initial-admin until now, so its holder may have issued any token.
+          String initialId = TokenSigner.INITIAL_ADMIN.getTokenId();
+          if (added.getRevokedIdsList().contains(initialId) && findActive(tokens, initialId) >= 0) {
+            tokens.clearActive().addAllActive(INITIAL_TOKENS.getActiveList());
+          }
           TokenList both = tokens.mergeFrom(added).build();
           var revoked = ImmutableSet.copyOf(both.getRevokedIdsList());
           tokens.clear().addAllRevokedIds(revoked);

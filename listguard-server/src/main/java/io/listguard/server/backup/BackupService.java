@@ -13,13 +13,11 @@ import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.BackupSlot;
-import io.listguard.protocol.wire.BackupTokens;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.ProtectedPathList;
 import io.listguard.protocol.wire.Response;
-import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
@@ -132,7 +130,7 @@ public final class BackupService {
               .finishRestore(
                   () ->
                       importProtections()
-                          .thenCompose(unused -> importTokens(request.getFinalTokens())))
+                          .thenCompose(unused -> tokens.importTokens(request.getFinalTokens())))
               .thenApply(unused -> response);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
@@ -155,10 +153,6 @@ public final class BackupService {
                     ? completedFuture(null)
                     : protectedPaths.restorePaths(
                         ProtectedPathList.newBuilder().addAllPaths(paths).build()));
-  }
-
-  private CompletableFuture<TokenList> importTokens(BackupTokens backup) {
-    return tokens.importTokens(backup).thenCompose(unused -> tokens.importRevocations());
   }
 
   private CompletableFuture<BackupHeader> createHeader() {

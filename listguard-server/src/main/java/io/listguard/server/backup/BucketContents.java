@@ -69,6 +69,7 @@ final class BucketContents {
   private final ListMultimap<CopyOrigin, ObjectSummary> stagedByOrigin = ArrayListMultimap.create();
   private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
   private final Set<String> uncomparedPrefixes = new ConcurrentSkipListSet<>();
+  private final Map<String, Boolean> hasObjectByDirectoryKey = new ConcurrentHashMap<>();
   private boolean hasRows;
 
   BucketContents(BackupConnection connection, BackupHeader header) {
@@ -200,10 +201,42 @@ final class BucketContents {
 
   /** Returns nothing if another producer has deleted the object since it was listed. */
   Optional<ObjectHead> findHead(ObjectSummary object) throws IOException {
+    return findHead(object.key());
+  }
+
+  /**
+   * Returns the object at a {@code key} that no listing showed, if another object has the key of an
+   * ancestor. MinIO lists nothing under such a key.
+   */
+  @Nullable ObjectSummary findUnlistedObject(String key) throws IOException {
+    for (int end = key.indexOf('/'); end > 0; end = key.indexOf('/', end + 1)) {
+      if (hasObject(key.substring(0, end))) {
+        return findHead(key)
+            .map(ObjectHead::summary)
+            .filter(object -> !isDeleted(object))
+            .orElse(null);
+      }
+    }
+    return null;
+  }
+
+  private boolean hasObject(String directoryKey) throws IOException {
+    Boolean found = hasObjectByDirectoryKey.get(directoryKey);
+    if (found == null) {
+      found = findHead(directoryKey).isPresent();
+      hasObjectByDirectoryKey.put(directoryKey, found);
+    }
+    return found;
+  }
+
+  private Optional<ObjectHead> findHead(String key) throws IOException {
+    if (Utf8.encodedLength(key) > ObjectStore.MAX_KEY_BYTES) {
+      return Optional.empty();
+    }
     return connection.callStore(
         store ->
             ObjectStoreException.recover(
-                store.headObject(object.key()).thenApply(Optional::of),
+                store.headObject(key).thenApply(Optional::of),
                 ObjectStoreException.Kind.NOT_FOUND,
                 absence -> completedFuture(Optional.empty())));
   }

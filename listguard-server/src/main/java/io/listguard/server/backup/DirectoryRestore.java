@@ -193,6 +193,9 @@ final class DirectoryRestore {
 
     BucketContents.Level level = bucket.listLevel(target.getPrefix());
     level.marker().ifPresent(markers::add);
+    if (markers.isEmpty() && markerKeysInBackup.contains(target.getPrefix())) {
+      Optional.ofNullable(bucket.findUnlistedObject(target.getPrefix())).ifPresent(markers::add);
+    }
     for (ObjectSummary marker : markers) {
       if (certainlyInBackup || isAdded(marker)) {
         target.createIfAbsent();
@@ -209,6 +212,9 @@ final class DirectoryRestore {
         .forEach(names::addAll);
     for (String name : names) {
       ObjectSummary object = level.objects().get(name);
+      if (object == null && files.containsKey(name)) {
+        object = bucket.findUnlistedObject(target.getPrefix() + name);
+      }
       if (staysMerged()
           && !hasSlot(name)
           && object != null

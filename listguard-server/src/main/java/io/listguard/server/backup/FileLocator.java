@@ -65,7 +65,7 @@ record FileLocator(BucketContents bucket) {
             : hasNoOtherObject || hasContent(copy.summary(), file.getFile()));
   }
 
-  private @Nullable Entry findSource(Entry file, long renameSecond) {
+  private @Nullable Entry findSource(Entry file, long renameSecond) throws IOException {
     ObjectSummary staged = bucket.takeStagedCopy(CopyOrigin.ofFile(file));
     if (staged != null) {
       return switchToObject(file, staged);
@@ -75,6 +75,10 @@ record FileLocator(BucketContents bucket) {
     if (backedUp.getObjectKey().isEmpty()
         || (source != null && source.key().startsWith(BackupSupport.STAGING_PREFIX))) {
       return file;
+    }
+    if (source == null && !backedUp.getObjectKey().startsWith(BackupSupport.STAGING_PREFIX)) {
+      ObjectSummary unlisted = bucket.findUnlistedObject(backedUp.getObjectKey());
+      source = unlisted == null || bucket.isWrittenAfterBackup(unlisted) ? null : unlisted;
     }
     // A rename takes along a direct overwrite that precedes it.
     if (source != null

@@ -4,6 +4,7 @@ import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.rpc.RpcMessage;
@@ -20,6 +21,7 @@ import io.listguard.server.backup.Restore;
 import io.listguard.server.rpc.OwnershipCheck;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +127,49 @@ class RestoreOfAccessRulesTest {
     Restore.restoreBackup(connection, file, difference -> {});
 
     assertThat(readRevokedIds()).containsExactly("gateway");
+  }
+
+  private void createAdminToken(String id) {
+    Principal admin = TokenSigner.INITIAL_ADMIN.toBuilder().setTokenId(id).build();
+    fixture.awaitCall(node -> createRegistry(node).createToken(admin));
+  }
+
+  private void revokeInitialAdmin() {
+    fixture.awaitCall(node -> createRegistry(node).revokeToken("initial-admin"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore(boolean revokedInBackup)
+      throws IOException {
+    createAdminToken("a".repeat(16));
+    if (revokedInBackup) {
+      revokeInitialAdmin();
+    }
+    Path file = writeBackup();
+    revokeInitialAdmin();
+    replaceCluster(2);
+    createAdminToken("b".repeat(16));
+    Restore.restoreBackup(connection, file, difference -> {});
+
+    assertThat(fixture.awaitCall(node -> createRegistry(node).readTokens()).getActiveList())
+        .map(Principal::getTokenId)
+        .containsExactly("gateway", "a".repeat(16));
+  }
+
+  @Test
+  @KnownIssue(id = "K30", failure = "the revoked token's request")
+  void aRevokedInitialAdminIsRefusedBeforeTheRestore() {
+    createAdminToken("a".repeat(16));
+    revokeInitialAdmin();
+    replaceCluster(2);
+    fixture.world.runFor(IDLE_DURATION);
+
+    assertThat(
+            catchThrowable(
+                () -> fixture.awaitCall(node -> listTokens(node, TokenSigner.INITIAL_ADMIN))))
+        .as("the revoked token's request")
+        .hasMessageContaining("revoked");
   }
 
   @Test

@@ -468,6 +468,25 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  void anObjectThatHidesItsPrefixFromListingsRemovesNoFile() throws IOException {
+    createFiles();
+    fixture.createDirectory("/d/empty");
+    fixture.createDirectory("/d/sub");
+    fixture.putFile("/d/sub/part", "part");
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.renamePath("/d/removed", "/_tmp.renamed");
+    Map<String, String> expected = readNamespace();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    fixture.bucket.setQuirks("object-hides-prefix");
+    fixture.bucket.putObject("d", "");
+    restoreBackup(file);
+
+    assertThat(describeDifferences()).containsExactly("HIDDEN /d");
+    assertThat(readNamespace()).isEqualTo(expected);
+  }
+
+  @Test
   void aBackupWaitsForAHoldThatStartsLate() throws IOException {
     fixture =
         new ReconcilerFixture(
