@@ -46,6 +46,9 @@ public final class VerifiedSnapshotStorage extends LocalSnapshotStorage {
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable Status lastCopier;
 
+  /** Its leader has checked it, and it may contradict the local log, which it will replace. */
+  private volatile @Nullable SnapshotMeta lastDownload;
+
   // Guarded by this.
   private @Nullable Writer lastWriter;
 
@@ -111,6 +114,7 @@ public final class VerifiedSnapshotStorage extends LocalSnapshotStorage {
           if (isOk()) {
             verifyChecksum(this, metadata);
             verifyCheckpoint(this);
+            lastDownload = metadata;
           }
         } catch (IOException | RuntimeException e) {
           LOG.warn("Discarding the downloaded snapshot in {}", getPath(), e);
@@ -189,7 +193,9 @@ public final class VerifiedSnapshotStorage extends LocalSnapshotStorage {
   private boolean isPlausible(SnapshotReader reader, SnapshotMeta metadata) {
     return Path.of(reader.getPath())
             .endsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX + metadata.getLastIncludedIndex())
-        && (SnapshotChecksum.hasChecksum(reader) || legacyMetadataCheck.test(metadata));
+        && (SnapshotChecksum.hasChecksum(reader)
+            || metadata.equals(lastDownload)
+            || legacyMetadataCheck.test(metadata));
   }
 
   /** Reads every file of the stored snapshot, and reports corruption. Blocks. */

@@ -87,6 +87,19 @@ final class VerifiedSnapshotStorageTest {
   }
 
   @Test
+  void downloadWithoutAChecksumFileMayContradictTheLocalLog() throws IOException {
+    storage =
+        new VerifiedSnapshotStorage(
+            directory.resolve("follower"), new RaftOptions(), metadata -> false, failures::add);
+    storage.init(null);
+    fillSnapshot(requireNonNull(storage.createWriter(new Status())), 2).close();
+
+    storage.verifyStoredSnapshot();
+
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void downloadThatCannotBeStoredFails() throws IOException {
     fillSnapshot(requireNonNull(storage.create()), 2).close();
     var copier = new Status();
