@@ -11,6 +11,6 @@ protected paths and the watch of a path.
 **Fix.** `OwnershipCheck` applies the check to all of those. The two requests that restore tokens and protections now need an unfinished restore,
 like the other steps. Status, membership and token requests stay exempt: a revocation must work during a store outage.
 
-**Test.** `BackupIT` runs `backup` and `protect --list` before the restore, and fails without the fix.
+**Tests.** `BackupIT` runs `backup` and `protect --list` before the restore, and `RestoreOfAccessRulesTest.aReplacedClusterBeginsNoBackup` covers the replaced cluster. Both fail without the fix.
 
 **Cost.** Protections cannot be listed or changed once a store outage has outlasted `reconciler.ownership-grace`.

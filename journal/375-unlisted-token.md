@@ -10,6 +10,6 @@
 reads the list before it refuses, so a new token works at once on every node. Allowing any id to be revoked was rejected, because the operator
 cannot find out which ids exist.
 
-**Test.** `BackupIT` issues a token after its backup. Its check before the restore now uses `initial-admin`, because the backup's tokens are not listed yet.
+**Tests.** `RestoreOfAccessRulesTest.aSignedTokenThatTheClusterDoesNotListIsRefused` fails without the fix. `BackupIT` issues a token after its backup. Its check before the restore now uses `initial-admin`, because the backup's tokens are not listed yet.
 
 **Cost.** One index read for each request with an unlisted token. A restore must be started with `initial-admin` or a token of the new cluster.

@@ -8,4 +8,4 @@
 
 **Fix.** The runbook has the option. `token create --config FILE` authenticates with a node's settings file, as `node confirm-disk` does.
 
-**Test.** The tester's script runs the runbook's command. `BackupIT` creates a token with `--config`. **Cost.** None.
+**Test.** `BackupIT` reads both commands from the runbook. It revokes `initial-admin`, issues the gateway's token with `--config`, and reads the key pairs with it. **Cost.** None.

@@ -10,6 +10,6 @@
 
 Later fixes [remove those objects again](560-revocation-objects-stay.md) and [keep the protections](561-protections-lost-with-the-index.md).
 
-**Tests.** `RestoreOfAccessRulesTest.aRevocationAfterTheBackupSurvivesTwoRestores` and `theBackupRevokesNoTokenBeforeTheLastRequestOfTheRestore`. `BackupIT` revokes one token before its backup and one after it.
+**Tests.** `RestoreOfAccessRulesTest.aRevocationAfterTheBackupSurvivesTwoRestores` and `theBackupRevokesNoTokenBeforeTheLastRequestOfTheRestore` fail without the fix. `BackupIT` revokes one token before its backup and one after it.
 
 **Cost.** One object for each revoked token. During a store outage the revocation applies, but the command exits with 3.

@@ -2,6 +2,7 @@
 """After `node replace`, step 2 of backup.md ("reuse the old settings files") gives a cluster that never gets a quorum.
 
 Trigger: the runbook's `cluster configure-node` and `node replace` at any time before the restore. CONTROL=1 omits them.
+The script follows the corrected step, which also sets `cluster.peers` and `cluster.replicas`.
 """
 from cluster_support import *
 
@@ -23,9 +24,13 @@ def run_test():
             added.kill()
             added.wait()
         incarnation = random.getrandbits(62) + 1
+        ports = {name: cluster.base_port + 3 * int(name[-1]) + 1 for name in names}
+        peers = ",".join(f"{name[-1]}=127.0.0.1:{port}" for name, port in ports.items())
         for name in names:
             shutil.rmtree(cluster.directory / name / "data")
             cluster.write_setting(name, "cluster.incarnation", incarnation)
+            cluster.write_setting(name, "cluster.peers", peers)
+            cluster.write_setting(name, "cluster.replicas", 3)
             atexit.register(cluster.start_command("server", "--config", cluster.directory / name / f"{name}.properties").kill)
         time.sleep(30)
         restore = cluster.run_command("restore", "--take-over", backup_file, check=False)

@@ -3,7 +3,7 @@
 
 ORDER=before (default): initial-admin is revoked in favor of a named admin token, and the secret is rotated later.
 ORDER=after: it is revoked after the rotation, which the rule for the last admin allows because it counts the invalidated token.
-CONTROL=1 omits the revocation.
+CONTROL=1 omits the revocation. After one, the script follows the runbook's `token create --config`.
 """
 from cluster_support import *
 
@@ -21,6 +21,9 @@ def run_test():
             log_message(cluster.run_command("token", "list").output)
             cluster.run_command("token", "revoke", "initial-admin", check=False)
             time.sleep(2)
+        if order != "never":
+            settings_file = cluster.directory / "index-0/index-0.properties"
+            cluster.environment["LISTGUARD_TOKEN"] = cluster.run_command("token", "create", "admin", "--admin", "/", "--config", settings_file, check=False).output.strip()
         return check_result("exit status of `token create`", 0, cluster.run_command("token", "create", "gateway", "--write", "/", "--gateway", check=False).returncode)
 
 

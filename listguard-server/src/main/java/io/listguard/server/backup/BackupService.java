@@ -22,6 +22,7 @@ import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreView;
@@ -185,10 +186,22 @@ public final class BackupService {
                                 .setHeld(locked && !request.getIgnoreHolds())
                                 .build());
               }
-              return request.getAdoptedPrefix().isEmpty()
-                  ? readSlots(request)
-                  : readAdoptions(request);
+              return (request.getAdoptedPrefix().isEmpty()
+                      ? readSlots(request)
+                      : readAdoptions(request))
+                  .thenCompose(page -> addAdoptedMarker(request, page));
             });
+  }
+
+  private CompletableFuture<BackupPage> addAdoptedMarker(
+      BackupPageRequest request, BackupPage page) {
+    return DirectoryIds.isBacked(request.getDirectoryId())
+            && request.getStartAfter().isEmpty()
+            && !request.getTombstones()
+            && !page.getHeld()
+        ? rows.hasAdoptedMarker(request.getDirectoryId())
+            .thenApply(found -> page.toBuilder().setHasAdoptedMarker(found).build())
+        : completedFuture(page);
   }
 
   private CompletableFuture<DirectoryRead> scanPage(BackupPageRequest request, long timestamp) {

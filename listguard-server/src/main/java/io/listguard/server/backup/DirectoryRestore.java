@@ -70,6 +70,7 @@ final class DirectoryRestore {
 
   private boolean emptyInBackup;
   private boolean inBucket;
+  private boolean hasAdoptedMarker;
 
   /**
    * Whether a file has the name of this directory or of an ancestor, and hides other producers'
@@ -99,6 +100,7 @@ final class DirectoryRestore {
   void addPage(BackupPage page, BiConsumer<Long, DirectoryRestore> visitor) {
     mergedInBackup = page.getMerged();
     certainlyInBackup = true;
+    hasAdoptedMarker |= page.getHasAdoptedMarker();
     markerKeysInBackup.addAll(page.getMarkerKeysList());
     for (BackupSlot slot : page.getSlotsList()) {
       Entry entry = slot.getEntry();
@@ -184,6 +186,7 @@ final class DirectoryRestore {
   List<DirectoryRestore> compareWithBucket() throws IOException {
     List<DirectoryRestore> discovered = new ArrayList<>();
     boolean hadMarker = mergedInBackup && !staysMerged() && addBackingLevel(discovered);
+    hasAdoptedMarker |= hadMarker;
     certainlyInBackup |= staysMerged() || hadMarker || !files.isEmpty();
     emptyInBackup =
         inBackup
@@ -374,6 +377,9 @@ final class DirectoryRestore {
     target.flushSlots();
     for (ObjectSummary marker : markers) {
       target.adoptMarker(marker);
+    }
+    if (hasAdoptedMarker && !target.isBacked()) {
+      target.markExplicit();
     }
     if (target.isBacked() && !keepsTombstones()) {
       target.markImported();

@@ -94,18 +94,29 @@ final class RestoredDirectory {
 
   synchronized void createIfAbsent() throws IOException {
     if (!isCreated()) {
-      var creation = RestoredPage.newBuilder();
-      creation
-          .addSlotsBuilder()
-          .setName(name)
-          .getEntryBuilder()
-          .setModificationTimeMillis(modificationTimeMillis)
-          .getDirectoryBuilder()
-          .setMarkerState(markerState)
-          .setMarkerDeletedEpochSecond(markerDeletedSecond)
-          .setBackingPrefix(backed ? prefix : "");
-      id = requireNonNull(parent).sendPage(creation);
+      sendEntry(markerState);
     }
+  }
+
+  /** Records another producer's marker, as the reconciler does when it releases one's object. */
+  synchronized void markExplicit() throws IOException {
+    if (markerState == MarkerState.UNMARKED) {
+      sendEntry(MarkerState.MARKED);
+    }
+  }
+
+  private void sendEntry(MarkerState state) throws IOException {
+    var creation = RestoredPage.newBuilder();
+    creation
+        .addSlotsBuilder()
+        .setName(name)
+        .getEntryBuilder()
+        .setModificationTimeMillis(modificationTimeMillis)
+        .getDirectoryBuilder()
+        .setMarkerState(state)
+        .setMarkerDeletedEpochSecond(markerDeletedSecond)
+        .setBackingPrefix(backed ? prefix : "");
+    id = requireNonNull(parent).sendPage(creation);
   }
 
   /** Buffers a file until {@link #flushSlots}. */

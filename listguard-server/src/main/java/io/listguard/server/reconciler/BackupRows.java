@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.RowPage;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.proto.RetainedTombstone;
@@ -123,6 +124,12 @@ public final class BackupRows {
     return rowFinder
         .readMarkers(directoryId)
         .thenApply(rows -> rows.stream().map(row -> Rows.getText(row.address().key(), 1)).toList());
+  }
+
+  public CompletableFuture<Boolean> hasAdoptedMarker(long directoryId) {
+    return rowFinder
+        .readMarkers(directoryId)
+        .thenApply(rows -> rows.stream().anyMatch(row -> row.parse(Marker.parser()).getAdopted()));
   }
 
   CompletableFuture<Boolean> eraseRestoredPage(Consumer<Transaction> precondition) {

@@ -9,6 +9,7 @@ import io.listguard.objectstore.ObjectHead;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OwnershipTerms;
@@ -175,6 +176,12 @@ public final class BackupSupport {
       }
       if (entry.hasDirectory()) {
         subdirectoryId = entry.getDirectory().getDirectoryId();
+        if (restored.getEntry().getDirectory().getMarkerState() == MarkerState.MARKED
+            && entry.getDirectory().getMarkerState() == MarkerState.UNMARKED) {
+          Entry.Builder marked = entry.toBuilder();
+          marked.getDirectoryBuilder().setMarkerState(MarkerState.MARKED);
+          transaction.putEntry(key, marked.build());
+        }
       } else if (!entry.getFile().getObjectKey().equals(page.getPrefix() + key.name())) {
         recorder.addSlotTask(transaction, key, Duration.ZERO);
       }

@@ -195,6 +195,28 @@ class RestoreTest extends RandomWorkloadTestBase {
         .isEqualTo(DirectoryEntry.MarkerState.MARKED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProducersMarkerStaysExplicitIfItsRenameWasPending(boolean imported) throws IOException {
+    fixture =
+        new ReconcilerFixture(
+            1,
+            100,
+            Map.of(),
+            bucket -> List.of("p/", "p/f").forEach(key -> bucket.putObject(key, "")));
+    if (imported) {
+      fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+      fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(10));
+    }
+    fixture.renamePath("/p", "/q");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(fixture.lookUp(NamespacePath.parse("/q")).getDirectory().getMarkerState())
+        .isEqualTo(DirectoryEntry.MarkerState.MARKED);
+  }
+
   private void deleteRecursively(String path) {
     fixture.applyMutation(
         MutationRequest.newBuilder()
