@@ -12,6 +12,8 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FallbackObject;
+import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.LookupRequest;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -201,6 +204,18 @@ final class NamespaceClient {
         .send(
             Request.newBuilder().setOverlay(request), RetryPolicy.forRead(sender.createDeadline()))
         .handle((reply, failure) -> null);
+  }
+
+  /** Asks the index for a fallback copy of the version in {@code request}. Never fails. */
+  CompletableFuture<Optional<FallbackObject>> findFallback(FallbackRequest request) {
+    return sender
+        .send(Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setFindFallback(request)))
+        .thenApply(
+            reply ->
+                Optional.of(reply.message().getOverlay())
+                    .filter(OverlayResponse::hasFallbackObject)
+                    .map(OverlayResponse::getFallbackObject))
+        .exceptionally(failure -> Optional.empty());
   }
 
   /**

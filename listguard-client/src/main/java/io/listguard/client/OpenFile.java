@@ -13,11 +13,13 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.FileEntry;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -130,7 +132,10 @@ public final class OpenFile {
     return Math.max(0, Math.min(length, info.length() - offset));
   }
 
-  /** A released file may have been copied to its path's key since its location was last read. */
+  /**
+   * A released file may have been copied to its path's key since its location was last read, or
+   * have a fallback copy.
+   */
   private <T> CompletableFuture<T> accessBytes(
       BiFunction<String, String, CompletableFuture<T>> request) {
     CompletableFuture<T> result = accessObject(request);
@@ -142,8 +147,45 @@ public final class OpenFile {
                     || failure.getCode() == ErrorCode.PRECONDITION_FAILED
                 ? request
                     .apply(path.toKey(), getObjectEtag(location))
+                    .exceptionallyCompose(unused -> accessFallback(request))
                     .exceptionallyCompose(unused -> result)
                 : result);
+  }
+
+  private <T> CompletableFuture<T> accessFallback(
+      BiFunction<String, String, CompletableFuture<T>> request) {
+    FileEntry last = location;
+    return findFallback(isStaged(last) ? last.toBuilder().setObjectKey(path.toKey()).build() : last)
+        .thenCompose(
+            found -> {
+              FileEntry fallback = found.orElseThrow();
+              location = fallback;
+              return request.apply(fallback.getObjectKey(), fallback.getObjectEtag());
+            });
+  }
+
+  /** Returns {@code file} at the staging key of its fallback copy, if it has one. */
+  private CompletableFuture<Optional<FileEntry>> findFallback(FileEntry file) {
+    return context
+        .namespace()
+        .findFallback(
+            FallbackRequest.newBuilder()
+                .setPath(path.toString())
+                .setObjectKey(file.getObjectKey())
+                .setObjectEtag(getObjectEtag(file))
+                .build())
+        .thenApply(
+            found ->
+                found.map(
+                    copy ->
+                        file.toBuilder()
+                            .setObjectKey(copy.getObjectKey())
+                            .setObjectEtag(copy.getObjectEtag())
+                            .build()));
+  }
+
+  private static boolean isStaged(FileEntry file) {
+    return file.getObjectKey().startsWith(NamespacePath.RESERVED_NAME + "/");
   }
 
   private static String getObjectEtag(FileEntry file) {
@@ -184,7 +226,8 @@ public final class OpenFile {
   }
 
   /**
-   * Adopts the location in {@code entry}, and waits for the store if that is the one that failed.
+   * Adopts the location in {@code entry}, and waits for the store if that is the one that failed. A
+   * producer may have reused the old key of a renamed file, which then has a fallback copy.
    */
   private CompletableFuture<Void> relocate(Entry entry, FileEntry tried, int attempt) {
     FileEntry current = entry.getFile();
@@ -193,8 +236,14 @@ public final class OpenFile {
           ErrorCode.PRECONDITION_FAILED, path + " was replaced after it was opened");
     }
     location = current;
-    return current.equals(tried)
-        ? Futures.backOff(context.scheduler(), attempt, INITIAL_DELAY, MAX_DELAY)
-        : completedFuture(null);
+    if (!current.equals(tried)) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> delay =
+        Futures.backOff(context.scheduler(), attempt, INITIAL_DELAY, MAX_DELAY);
+    return isStaged(current) || current.getObjectKey().equals(path.toKey())
+        ? delay
+        : findFallback(current)
+            .thenAcceptBoth(delay, (fallback, unused) -> location = fallback.orElse(current));
   }
 }

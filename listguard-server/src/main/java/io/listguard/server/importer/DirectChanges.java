@@ -8,8 +8,11 @@ import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FallbackObject;
+import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.queue.PendingSlot;
@@ -20,8 +23,10 @@ import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
+import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -35,9 +40,11 @@ import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -112,7 +119,7 @@ public record DirectChanges(
               // answer.
               if (found.get().lastModified().minus(config.clockMargin()).getEpochSecond()
                   > StoreView.getObjectSecond(slot.getEntry())) {
-                task.setDueTimestamp(recorder.getDueTimestamp(Duration.ZERO));
+                task.setDueTimestamp(recorder.getDueTimestamp(Duration.ZERO)).setEarlyCheck(true);
               }
               Transaction transaction = index.beginBackgroundTransaction();
               RowAddress address = ReconcilerKeys.locateSlotTask(transaction, key);
@@ -222,7 +229,8 @@ public record DirectChanges(
     boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
     if (matchesEntry(object, slot)) {
       changes.deleteRow(suspect.row());
-    } else if (slot.getVersion() != suspect.task().getSuspectVersion()) {
+    } else if (slot.getVersion() != suspect.task().getSuspectVersion()
+        || (suspect.task().getEarlyCheck() && (object == null || predatesEntry(object, slot)))) {
       changes.replaceRow(suspect.row(), createSuspectTask(slot));
     } else if (object != null && predatesEntry(object, slot)) {
       monitor.reportLagViolation("the store shows an old version of '" + object.key() + "'");
@@ -280,7 +288,7 @@ public record DirectChanges(
    * Returns the objects at the old keys of the renamed files {@code names} that precede their
    * rename.
    */
-  public CompletableFuture<Map<String, ObjectSummary>> findCoveredSources(
+  private CompletableFuture<Map<String, ObjectSummary>> findCoveredSources(
       DirectoryView view, List<String> names) {
     Function<String, String> getSourceKey =
         name -> view.getSlot(name).getEntry().getFile().getObjectKey();
@@ -308,6 +316,76 @@ public record DirectChanges(
                           }
                         }))
         .thenApply(unused -> sources);
+  }
+
+  /**
+   * Returns the source to copy for each of the renamed files {@code names} that has a fallback
+   * copy, and whose old key no longer has a version that precedes the rename.
+   */
+  public CompletableFuture<Map<String, FileEntry>> findFallbackSources(
+      DirectoryView view, Collection<String> names) {
+    Map<String, FileEntry> files =
+        Maps.filterValues(
+            Maps.toMap(names, name -> view.getSlot(name).getEntry().getFile()),
+            file -> StagingKeys.isNaturalKey(file.getObjectKey()));
+    Map<String, FileEntry> sources = new LinkedHashMap<>();
+    return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
+        .findCopies(files.values().stream().map(FileEntry::getObjectKey).toList())
+        .thenCompose(
+            copies -> {
+              files.forEach(
+                  (name, file) -> {
+                    long second = view.directory().getRenameSecond(view.getSlot(name).getEntry());
+                    FallbackCopies.selectLatest(
+                            copies.get(file.getObjectKey()),
+                            copy ->
+                                copy.getSourceEtag().equals(StoreView.getObjectEtag(file))
+                                    && copy.getSourceEpochSecond() <= second)
+                        .ifPresent(
+                            copy -> sources.put(name, FallbackCopies.redirectToCopy(file, copy)));
+                  });
+              return findCoveredSources(view, List.copyOf(sources.keySet()));
+            })
+        .thenApply(covered -> Maps.filterKeys(sources, name -> !covered.containsKey(name)));
+  }
+
+  /**
+   * Returns a fallback copy of the version that a reader has not found. There is none if a direct
+   * overwrite preceded the rename, because the file then has the newer bytes.
+   */
+  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(FallbackRequest request) {
+    String key = request.getObjectKey();
+    return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
+        .findCopies(List.of(key))
+        .thenApply(
+            copies ->
+                FallbackCopies.selectLatest(
+                    copies.get(key), copy -> copy.getSourceEtag().equals(request.getObjectEtag())))
+        .thenCompose(
+            found ->
+                found.isEmpty() || found.get().getCutoffEpochSecond() == 0
+                    ? CompletableFuture.completedFuture(found)
+                    : probe
+                        .findObject(key)
+                        .thenApply(
+                            shown ->
+                                found.filter(
+                                    copy -> shown.isEmpty() || !supersedes(shown.get(), copy))))
+        .thenApply(
+            found ->
+                found.map(
+                    copy ->
+                        FallbackObject.newBuilder()
+                            .setObjectKey(copy.getStagingKey())
+                            .setObjectEtag(copy.getStagingEtag())
+                            .build()));
+  }
+
+  private static boolean supersedes(ObjectSummary object, FallbackCopy copy) {
+    long second = object.lastModified().getEpochSecond();
+    return !object.etag().equals(copy.getSourceEtag())
+        && second >= copy.getSourceEpochSecond()
+        && second <= copy.getCutoffEpochSecond();
   }
 
   /** Returns whether {@code object} was written at the old key of a file after its rename. */

@@ -2,6 +2,7 @@ package io.listguard.server.importer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
@@ -458,25 +459,69 @@ public record ImportScanner(
               });
     }
 
+    /** A prefix lock's scan is the last one, so it also looks at the marker keys that are owned. */
     private CompletableFuture<Optional<StoredRow>> finishScan() {
-      return new MarkerFinder(rowFinder, probe, filter)
-          .findUnowned(prefix, cutoff)
+      if (isRequested()) {
+        return adoptMarkers(List.of());
+      }
+      List<String> keys = MarkerRows.getMarkerKeys(prefix);
+      return rowFinder
+          .readMarkers(task.getDirectoryId())
+          .thenApply(
+              rows ->
+                  rows.stream()
+                      .filter(marker -> keys.contains(MarkerRows.getObjectKey(marker)))
+                      .toList())
           .thenCompose(
-              markers -> {
+              indexed ->
+                  hasPendingMarkerWork()
+                      .thenCompose(
+                          pending ->
+                              pending ? completedFuture(Optional.empty()) : adoptMarkers(indexed)));
+    }
+
+    private CompletableFuture<Boolean> hasPendingMarkerWork() {
+      return index
+          .takeTimestamp()
+          .thenCompose(
+              timestamp -> namespace.getPaths().findDirectory(task.getDirectoryId(), timestamp))
+          .thenCompose(
+              found ->
+                  new MarkerFinder(rowFinder, probe, filter)
+                      .hasPendingWork(
+                          task.getDirectoryId(),
+                          prefix,
+                          found.isEmpty() || !found.get().path().toPrefix().equals(prefix)));
+    }
+
+    /**
+     * Adopts the unowned markers and those that have replaced {@code indexed}, and ends the scan.
+     */
+    private CompletableFuture<Optional<StoredRow>> adoptMarkers(List<StoredRow> indexed) {
+      var finder = new MarkerFinder(rowFinder, probe, filter);
+      return finder
+          .findUnowned(prefix, cutoff)
+          .thenCombine(
+              finder.findReplacements(indexed, cutoff),
+              (unowned, replacements) -> {
                 Transaction transaction = index.beginBackgroundTransaction();
                 precondition.accept(transaction);
                 row.requireUnchanged(transaction);
-                markers.forEach(marker -> adoptMarker(transaction, marker));
+                indexed.forEach(marker -> marker.requireUnchanged(transaction));
+                unowned.forEach(
+                    marker -> rowKeys.locateOwnershipRow(marker.key()).requireAbsent(transaction));
+                Iterables.concat(unowned, replacements)
+                    .forEach(marker -> adoptMarker(transaction, marker));
                 if (merged) {
                   transaction.markImported(task.getDirectoryId());
                 }
-                return transaction.commit();
+                return transaction;
               })
+          .thenCompose(Transaction::commit)
           .thenApply(unused -> Optional.of(row));
     }
 
     private void adoptMarker(Transaction transaction, ObjectSummary marker) {
-      rowKeys.locateOwnershipRow(marker.key()).requireAbsent(transaction);
       MarkerRows.adoptMarker(
           transaction,
           rowKeys,

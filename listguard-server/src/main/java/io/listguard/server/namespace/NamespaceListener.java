@@ -30,13 +30,19 @@ public interface NamespaceListener extends StoreRecords {
   /**
    * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
    * {@code timeout}. It never fails.
+   *
+   * @param cutoffSecond the {@code cutoff_epoch_second} of the reply
    */
-  default CompletableFuture<Void> finishDeletes(List<Delete> deletes, Duration timeout) {
+  default CompletableFuture<Void> finishDeletes(
+      List<Delete> deletes, long cutoffSecond, Duration timeout) {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** As {@link #finishDeletes}, for {@code renames} out of merged directories. */
-  default CompletableFuture<Void> finishRenames(List<Rename> renames, Duration timeout) {
-    return CompletableFuture.completedFuture(null);
+  /**
+   * As {@link #finishDeletes}, for {@code renames}. Returns the latest store date that they cover
+   * at a key that a producer may write, or 0.
+   */
+  default CompletableFuture<Long> finishRenames(List<Rename> renames, Duration timeout) {
+    return CompletableFuture.completedFuture(0L);
   }
 }

@@ -177,13 +177,10 @@ public final class NamespaceService {
       applied =
           applied.thenCompose(
               response ->
-                  response.getCutoffEpochSecond() == 0
-                      ? CompletableFuture.completedFuture(response)
-                      : listener
-                          .finishRenames(
-                              renames,
-                              conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
-                          .thenApply(unused -> response));
+                  listener
+                      .finishRenames(
+                          renames, conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                      .thenApply(second -> updateReturnDelay(response, second)));
     }
     return deletes.isEmpty()
         ? applied
@@ -191,8 +188,20 @@ public final class NamespaceService {
             response ->
                 listener
                     .finishDeletes(
-                        deletes, conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                        deletes,
+                        response.getCutoffEpochSecond(),
+                        conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
                     .thenApply(unused -> response));
+  }
+
+  /** Makes the client return after {@code cutoffSecond} too. */
+  private MutationResponse updateReturnDelay(MutationResponse response, long cutoffSecond) {
+    return response.toBuilder()
+        .setReturnDelaySeconds(
+            listener
+                .estimateStoreTime()
+                .getSecondsUntilAfter(Math.max(cutoffSecond, response.getCutoffEpochSecond())))
+        .build();
   }
 
   /** A resent batch shares the result of its running copy, because planning it takes seconds. */

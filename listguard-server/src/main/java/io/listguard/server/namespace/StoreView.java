@@ -189,6 +189,7 @@ public final class StoreView {
                         .thenApply(
                             page ->
                                 page.objects().stream()
+                                    .filter(head.summary()::equals)
                                     .findFirst()
                                     .map(object -> toFile(object, head.metadata())))),
         ObjectStoreException.class,

@@ -25,6 +25,7 @@ import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
@@ -52,13 +53,16 @@ import io.listguard.server.reconciler.claim.ClaimDecider;
 import io.listguard.server.reconciler.claim.ClaimFinisher;
 import io.listguard.server.reconciler.claim.ClaimResolver;
 import io.listguard.server.reconciler.claim.CopyChecker;
+import io.listguard.server.reconciler.claim.FallbackRetention;
 import io.listguard.server.reconciler.claim.ObjectClassifier;
 import io.listguard.server.reconciler.claim.UploadFence;
 import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
+import io.listguard.server.reconciler.copy.FallbackCopier;
 import io.listguard.server.reconciler.copy.MovedDirectoryWalker;
 import io.listguard.server.reconciler.copy.Relocator;
 import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
+import io.listguard.server.reconciler.delete.DeletedSubtreeScanner;
 import io.listguard.server.reconciler.delete.DirectoryPurger;
 import io.listguard.server.reconciler.delete.UnlistedDeleter;
 import io.listguard.server.reconciler.prune.Pruner;
@@ -209,19 +213,21 @@ public final class Reconciler implements AutoCloseable {
     var sender =
         new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
     // Its sender has its own permits, so that no client waits behind the backlog.
-    listener.copier =
-        new RenamedSourceCopier(
-            recorder,
-            views,
-            ownership,
-            monitor,
+    var fallbackCopier =
+        new FallbackCopier(
+            new FallbackCopies(rowFinder),
             new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
+    listener.copier =
+        new RenamedSourceCopier(recorder, namespace, views, ownership, monitor, fallbackCopier);
     listener.deleter =
         new AdoptedObjectDeleter(
             recorder,
             rowFinder,
             ownership,
             monitor,
+            probe,
+            new DeletedSubtreeScanner(recorder, namespace, rowFinder),
+            fallbackCopier,
             new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
     ClaimResolver claims = createClaimResolver(sender, writer, directoryLimiter);
     var staging =
@@ -239,7 +245,17 @@ public final class Reconciler implements AutoCloseable {
             writer,
             new StagingKeys(config.incarnation()));
     var relocator =
-        new Relocator(scheduler, config, index, recorder, rowFinder, views, probe, clock, sender);
+        new Relocator(
+            scheduler,
+            config,
+            index,
+            recorder,
+            rowFinder,
+            views,
+            probe,
+            clock,
+            directChanges,
+            sender);
     var moves =
         new SubtreeWalker(
             scheduler,
@@ -320,6 +336,7 @@ public final class Reconciler implements AutoCloseable {
             directChanges,
             sender,
             new CopyChecker(scheduler, config, recorder, probe, writer),
+            new FallbackRetention(config, namespace, rowFinder, views, clock),
             classifier,
             new ClaimFinisher(rowKeys, recorder, retainedTombstones, classifier));
     return new ClaimResolver(
@@ -440,6 +457,10 @@ public final class Reconciler implements AutoCloseable {
               .thenCompose(
                   unused -> importer.refreshFile(NamespacePath.parse(request.getRefreshFile())))
               .thenApply(unused -> response);
+      case FIND_FALLBACK ->
+          directChanges
+              .findFallbackObject(request.getFindFallback())
+              .thenApply(found -> found.map(response::setFallbackObject).orElse(response));
       case GET_HIDDEN_OBJECTS ->
           hiddenObjects
               .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))

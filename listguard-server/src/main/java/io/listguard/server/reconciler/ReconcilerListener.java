@@ -119,18 +119,19 @@ public final class ReconcilerListener implements NamespaceListener {
   }
 
   @Override
-  public CompletableFuture<Void> finishDeletes(List<Delete> deletes, Duration timeout) {
+  public CompletableFuture<Void> finishDeletes(
+      List<Delete> deletes, long cutoffSecond, Duration timeout) {
     AdoptedObjectDeleter started = deleter;
     return started == null
         ? CompletableFuture.completedFuture(null)
-        : started.deleteObjects(deletes, timeout);
+        : started.deleteObjects(deletes, cutoffSecond, timeout);
   }
 
   @Override
-  public CompletableFuture<Void> finishRenames(List<Rename> renames, Duration timeout) {
+  public CompletableFuture<Long> finishRenames(List<Rename> renames, Duration timeout) {
     RenamedSourceCopier started = copier;
     return started == null
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(0L)
         : started.copySources(renames, timeout);
   }
 }

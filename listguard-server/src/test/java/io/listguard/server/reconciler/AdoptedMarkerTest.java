@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.simulator.SimulatorSettings;
-import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,28 +63,27 @@ class AdoptedMarkerTest {
     fixture.assertConvergesTo(Map.of("t/d/", "later", "t/kept", "kept"));
   }
 
-  @Test
-  @KnownIssue(id = "simulation 1", failure = "the bucket after the rename")
-  void markerThatFollowsTheLastChildsDeleteFollowsARename() {
+  /** The first delay decides whether the claim of ListGuard's own marker has ended. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 4", "0, 8", "20, 0", "20, 8"})
+  void markerThatReplacesListGuardsOwnFollowsARename(
+      int overwriteDelaySeconds, int renameDelaySeconds) {
     fixture.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     fixture.bucket.putObject("a/c/f", "f");
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(3));
     fixture.deletePath("/a/c/f");
+    assertThat(
+            fixture.world.runUntil(
+                () -> !fixture.bucket.getControl().listTruth("a/c/").isEmpty(),
+                Duration.ofMinutes(2)))
+        .isTrue();
+    fixture.world.runFor(Duration.ofSeconds(overwriteDelaySeconds));
     fixture.bucket.putObject("a/c/", "content");
-    // This HEAD follows the claim for ListGuard's own marker.
-    var claimed = new AtomicBoolean();
-    fixture.bucket.setCallListener(
-        (method, arguments) -> {
-          if (method.getName().equals("headObject") && arguments[0].equals("a/c/")) {
-            claimed.set(true);
-          }
-        });
-    fixture.world.runUntil(claimed::get, Duration.ofMinutes(1));
+    fixture.world.runFor(Duration.ofSeconds(renameDelaySeconds));
+
     fixture.renamePath("/a", "/b");
-    fixture.awaitIdle("/");
-    assertThat(fixture.bucket.getContents())
-        .as("the bucket after the rename")
-        .isEqualTo(Map.of("b/c/", "content"));
+
+    fixture.assertConvergesTo(Map.of("b/c/", "content"));
   }
 
   @ParameterizedTest

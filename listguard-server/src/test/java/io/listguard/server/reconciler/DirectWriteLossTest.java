@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Direct writes of a key that the reconciler is about to delete or to copy to. */
 class DirectWriteLossTest {
@@ -116,31 +118,134 @@ class DirectWriteLossTest {
     assertSurvives("d/new", "direct");
   }
 
-  @Test
-  void rewriteThatOnlyHeadShowsSurvivesARecursiveDelete() {
-    bucket.getControl().configure(Map.of(SimulatorSettings.OVERWRITE_LAG.key(), "0s"));
-    rewriteAfterRecursiveDelete();
-  }
-
-  @Test
-  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
-  void rewriteThatNoRequestShowsSurvivesARecursiveDelete() {
-    rewriteAfterRecursiveDelete();
-  }
-
-  private void rewriteAfterRecursiveDelete() {
+  @ParameterizedTest
+  @CsvSource({"3, new", "7, new", "9, old", "11, new", "13, new", "15, new", "17, new"})
+  void rewriteAfterARecursiveDeleteSurvives(int delaySeconds, String content) {
+    bucket.putObject("d/sub/f", "old");
+    fixture.world.runFor(LAG.multipliedBy(2));
     fixture.deletePath("/d");
-    fixture.world.runUntil(
-        () -> fixture.cluster.countRows(Table.RELEASED_OBJECT) > 0, Duration.ofMinutes(1));
-    fixture.world.runFor(LAG.plusSeconds(2));
+    fixture.world.runFor(Duration.ofSeconds(delaySeconds));
+    bucket.putObject("d/f", content);
+    bucket.putObject("d/sub/f", content);
+
+    fixture.assertConvergesTo(Map.of("d/f", content, "d/sub/f", content, "exclusive/f", "old"));
+    assertThat(fixture.getLagViolationCount()).isZero();
+  }
+
+  @Test
+  void recursiveDeleteSparesTheObjectsThatWereRenamedAway() {
+    bucket.putObject("d/sub/f", "sub");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.renamePath("/d/sub", "/sub");
+    fixture.renamePath("/d/kept", "/kept");
+    fixture.deletePath("/d");
+
+    assertThat(bucket.getContents()).containsKeys("d/sub/f", "d/kept").doesNotContainKey("d/f");
+    fixture.assertConvergesTo(Map.of("sub/f", "sub", "kept", "old", "exclusive/f", "old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void rewriteAfterTheDeleteOfAClientsFileSurvives(int delaySeconds) {
+    fixture.putFile("/d/own", "client");
+    fixture.awaitIdle("/d");
+    fixture.deletePath("/d/own");
+    fixture.world.runFor(Duration.ofSeconds(delaySeconds));
+    bucket.putObject("d/own", "new");
+
+    assertSurvives("d/own", "new");
+  }
+
+  @Test
+  void oldKeyThatItsProducerHasDeletedGetsNoDelete() {
+    fixture.renamePath("/d/f", "/d/g");
+    bucket.deleteObject("d/f");
+    awaitReleaseOfOldKey();
     bucket.putObject("d/f", "new");
+
     assertSurvives("d/f", "new");
   }
 
   @Test
-  @KnownIssue(id = "review-b 1", failure = "the object that open readers need")
-  void adoptedFileInAMergedDirectoryKeepsTheDeleteGrace() {
+  void rewriteThatOnlyHeadShowsSurvivesARename() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.OVERWRITE_LAG.key(), "0s"));
+    rewriteAfterRename();
+  }
+
+  @Test
+  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
+  void rewriteThatNoRequestShowsSurvivesARename() {
+    rewriteAfterRename();
+  }
+
+  private void rewriteAfterRename() {
+    fixture.renamePath("/d/f", "/d/g");
+    awaitReleaseOfOldKey();
+    bucket.putObject("d/f", "new");
+
+    assertSurvives("d/f", "new");
+  }
+
+  /** Returns less than a lag bound before the DELETE is due. */
+  private void awaitReleaseOfOldKey() {
+    fixture.world.runUntil(
+        () -> fixture.cluster.countRows(Table.RELEASED_OBJECT) > 0, Duration.ofMinutes(1));
+    fixture.world.runFor(LAG.plusSeconds(2));
+  }
+
+  @Test
+  void concurrentOverwriteThatHeadShowsSurvivesTheDelete() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.OVERWRITE_LAG.key(), "0s"));
+    overwriteBeforeDelete(Duration.ofSeconds(1));
+  }
+
+  @Test
+  @KnownIssue(id = "P28", failure = DIRECT_WRITE)
+  void concurrentOverwriteThatNoRequestShowsSurvivesTheDelete() {
+    overwriteBeforeDelete(Duration.ZERO);
+  }
+
+  /** A rename gives the file an entry for its old version. */
+  private void overwriteBeforeDelete(Duration interval) {
+    fixture.renamePath("/d/f", "/d/g");
+    fixture.renamePath("/d/g", "/d/f");
+    fixture.awaitIdle("/");
+    fixture.world.runFor(
+        Duration.ofNanos(1_100_000_000 - fixture.world.nanoTime() % 1_000_000_000));
+    bucket.putObject("d/f", "new");
+    fixture.world.runFor(interval);
     fixture.deletePath("/d/f");
-    assertThat(bucket.getContents()).as("the object that open readers need").containsKey("d/f");
+
+    assertSurvives("d/f", "new");
+  }
+
+  @Test
+  void staleAbsenceAfterAFailedReadRemovesNoEntry() {
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+    fixture.awaitIdle("/d");
+    bucket.putObject("d/f", "new");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setRefreshFile("/d/f"));
+    // The store answers the next LIST as it may for a lag bound after a delete and a rewrite.
+    bucket.getControl().configure(Map.of(SimulatorSettings.DELETE_LAG.key(), "0s"));
+    bucket.deleteObject("d/f");
+    fixture.world.runFor(Duration.ofSeconds(1));
+    bucket.putObject("d/f", "new");
+
+    fixture.awaitIdle("/d");
+    assertThat(fixture.listKeys()).contains("d/f");
+    assertThat(fixture.lookUp(NamespacePath.parse("/d/f")).getFile().getEtag())
+        .isEqualTo(bucket.getControl().listTruth("d/f").get(0).etag());
+  }
+
+  @Test
+  @KnownIssue(id = "review-b 1", failure = "the bytes that open readers need")
+  void fileWhoseCopyIsRefusedKeepsTheDeleteGrace() {
+    bucket.putObject("d/f", "open");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.isRejected = (methodName, argument) -> methodName.equals("copyObject");
+    fixture.deletePath("/d/f");
+
+    assertThat(bucket.getContents()).as("the bytes that open readers need").containsValue("open");
   }
 }

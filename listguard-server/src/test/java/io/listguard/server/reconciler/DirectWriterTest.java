@@ -209,6 +209,29 @@ class DirectWriterTest {
   }
 
   @Test
+  void identicalObjectThatFollowsADelayedDeleteSurvivesAndIsListed() {
+    var exclusive =
+        new ReconcilerFixture(
+            1,
+            200,
+            // The DELETE then follows the call by the delete grace.
+            Map.of("reconciler.exclusive-paths", "/out"),
+            store -> List.of("out/_SUCCESS", "out/part").forEach(key -> store.putObject(key, "")));
+    exclusive.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    exclusive.world.runFor(LAG.multipliedBy(2));
+    exclusive.deletePath("/out/_SUCCESS");
+    while (exclusive.bucket.getContents().containsKey("out/_SUCCESS")) {
+      exclusive.world.runFor(Duration.ofMillis(100));
+    }
+    exclusive.world.runFor(Duration.ofSeconds(1));
+    exclusive.bucket.putObject("out/_SUCCESS", "");
+
+    exclusive.assertConvergesTo(Map.of("out/_SUCCESS", "", "out/part", ""));
+    assertThat(exclusive.listKeys()).contains("out/_SUCCESS");
+    assertThat(exclusive.getLagViolationCount()).isZero();
+  }
+
+  @Test
   void identicalObjectThatFollowsTheDeleteSurvivesAndIsListed() {
     bucket.putObject("out/_SUCCESS", "");
     addObjects("out/part");
@@ -458,12 +481,10 @@ class DirectWriterTest {
         new ReconcilerFixture(
             1,
             200,
-            Map.of("reconciler.copy-delay-percent", "400"),
+            // A rename under an exclusive path makes no fallback copy.
+            Map.of("reconciler.copy-delay-percent", "400", "reconciler.exclusive-paths", "/"),
             store -> List.of("replaced", "deleted").forEach(key -> store.putObject(key, "old")));
     slow.world.runFor(LAG.multipliedBy(2));
-    // A rename in an imported directory makes no early copy.
-    slow.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
-    slow.awaitIdle("/");
     slow.renamePath("/replaced", "/a");
     slow.renamePath("/deleted", "/b");
     slow.world.runFor(CONCURRENCY_WINDOW);
@@ -473,11 +494,7 @@ class DirectWriterTest {
 
     assertThat(slow.getBacklog("/").getProblemCount()).isEqualTo(2);
     assertThat(slow.runFsck(/* repair= */ true).findings()).hasSize(2).doesNotContainValue(false);
-    // The failed copies report their problems until their claims are next due.
-    slow.world.runFor(LAG.multipliedBy(10));
     slow.assertConvergesTo(Map.of("replaced", "later"));
-    slow.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
-    slow.awaitIdle("/");
     assertThat(slow.listKeys()).containsExactly("replaced");
   }
 
@@ -521,8 +538,7 @@ class DirectWriterTest {
     fixture.renamePath("/c/_temporary", "/d");
     fixture.world.runFor(LAG.multipliedBy(20));
 
-    assertThat(bucket.getContents()).containsEntry("a/f", "later").doesNotContainKey("d/f");
-    assertThat(fixture.getBacklog("/d").getProblemCount()).isOne();
+    fixture.assertConvergesTo(Map.of("a/f", "later", "c/", "", "d/f", "a/f"));
   }
 
   @ParameterizedTest

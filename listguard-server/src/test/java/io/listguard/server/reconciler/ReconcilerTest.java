@@ -127,9 +127,10 @@ class ReconcilerTest {
             Map.of("reconciler.max-directory-rate", "100"),
             store ->
                 List.of(createKeys("a/", fileCount)).forEach(key -> store.putObject(key, "x")));
-    LongSupplier copyCount = () -> paced.bucket.getRequestCount(S3Operation.COPY);
+    LongSupplier copyCount = () -> paced.bucket.getControl().listTruth("b/").size();
     paced.world.runFor(LAG.multipliedBy(2));
     paced.renamePath("/a", "/b");
+    assertThat(paced.bucket.getRequestCount(S3Operation.COPY)).isLessThan(fileCount);
 
     paced.world.runFor(Duration.ofSeconds(35));
     assertThat(copyCount.getAsLong()).isStrictlyBetween(0L, (long) fileCount);

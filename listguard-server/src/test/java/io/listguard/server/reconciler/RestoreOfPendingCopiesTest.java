@@ -91,7 +91,9 @@ class RestoreOfPendingCopiesTest {
     assertThat(differences)
         .filteredOn(difference -> difference.kind() == Difference.Kind.ORPHANED)
         .map(Difference::objectKey)
-        .containsExactly("a/f");
+        .satisfiesExactly(
+            fallbackKey -> assertThat(fallbackKey).matches(StagingKeys::isStagingKey),
+            sourceKey -> assertThat(sourceKey).isEqualTo("a/f"));
     fixture.deletePath("/lost+found-2");
     fixture.assertConvergesTo(Map.of("a/late", "late", "b/f", "a/f", "g", "rewritten"));
     assertThat(fixture.listKeys()).containsExactly("a/", "a/late", "b/", "b/f", "g");

@@ -137,7 +137,6 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K3", failure = "the renamed file")
   void fileOfARenamedDirectorySurvivesTheReuseOfItsOldKey() {
     world.await(client.renameAsync("/staging", "/output"));
     bucket.putObject("staging/first", "second job");

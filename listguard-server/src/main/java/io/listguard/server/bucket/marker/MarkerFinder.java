@@ -4,16 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the markers of directories, in the index and in the store. */
@@ -79,6 +84,60 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
                             .filter(row -> !isDeleted(row, deletedSecond))
                             .map(row -> row.parse(Marker.parser())))
                     .toList());
+  }
+
+  /**
+   * Returns whether a release or a claim that will end has a marker key of {@code prefix}. Until
+   * then {@link #findUnowned} skips that key, which may have another producer's marker.
+   *
+   * @param displaced whether the directory has left {@code prefix}, which also ends a write claim
+   *     that has a problem
+   */
+  public CompletableFuture<Boolean> hasPendingWork(
+      long directoryId, String prefix, boolean displaced) {
+    int partition = DirectoryIds.getLinkPartition(directoryId);
+    Predicate<Claim> willEnd =
+        claim -> claim.getProblem().isEmpty() || (displaced && claim.hasWrite());
+    Function<String, CompletableFuture<Boolean>> isPending =
+        key ->
+            rows.findRows(List.of(key), unused -> rows.rowKeys().locateRelease(partition, key))
+                .thenCompose(
+                    releases ->
+                        releases.isEmpty()
+                            ? ClaimRows.findClaim(rows, key)
+                                .thenApply(claim -> claim.filter(willEnd).isPresent())
+                            : completedFuture(true));
+    return rows.findOwned(MarkerRows.getMarkerKeys(prefix))
+        .thenCompose(owned -> Futures.mapAll(owned.keySet(), isPending))
+        .thenApply(results -> results.contains(true));
+  }
+
+  /**
+   * Returns the objects that another producer wrote over {@code markers} up to {@code
+   * cutoffSecond}.
+   */
+  public CompletableFuture<List<ObjectSummary>> findReplacements(
+      List<StoredRow> markers, long cutoffSecond) {
+    long since = rows.index().getLatestTimestamp();
+    return Futures.mapAll(
+            markers,
+            row ->
+                probe
+                    .findObject(MarkerRows.getObjectKey(row))
+                    .thenApply(
+                        found ->
+                            found.filter(object -> replaces(object, row.parse(Marker.parser())))))
+        .thenCompose(
+            found ->
+                filter.filterObjects(
+                    found.stream().flatMap(Optional::stream).toList(), cutoffSecond, since));
+  }
+
+  private static boolean replaces(ObjectSummary object, Marker marker) {
+    long second = object.lastModified().getEpochSecond();
+    return marker.getEpochSecond() != 0
+        && (second > marker.getEpochSecond()
+            || (second == marker.getEpochSecond() && !object.etag().equals(marker.getEtag())));
   }
 
   /**

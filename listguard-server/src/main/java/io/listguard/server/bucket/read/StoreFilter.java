@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import io.listguard.common.ConcurrencyLimiter;
@@ -14,8 +15,10 @@ import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
+import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.index.coordinator.Index;
@@ -36,7 +39,8 @@ import java.util.stream.Stream;
 /**
  * Removes from the store's answers what retained tombstones hide, and what was written after a
  * directory's cutoff. A common prefix has no date, so a doubtful one is listed until an object in
- * it passes the filter.
+ * it passes the filter. An object from after the cutoff gives way to the version that it replaced,
+ * if that has a fallback copy.
  */
 public final class StoreFilter {
   /** Hides no object, and still makes every common prefix doubtful. */
@@ -131,15 +135,35 @@ public final class StoreFilter {
     if (page.getKeyCount() == 0) {
       return completedFuture(page);
     }
+    return new FallbackCopies(retained.rows())
+        .findCopies(
+            page.objects().stream()
+                .filter(object -> !precedesCutoff(object, cutoffSecond))
+                .map(ObjectSummary::key)
+                .toList())
+        .thenCompose(fallbacks -> filterPage(page, fallbacks, cutoffSecond, since));
+  }
+
+  private CompletableFuture<ListPage> filterPage(
+      ListPage page, ListMultimap<String, FallbackCopy> fallbacks, long cutoffSecond, long since) {
     return findTombstones(page)
         .thenCompose(
             tombstones -> {
               List<ObjectSummary> objects =
                   page.objects().stream()
-                      .filter(
+                      .flatMap(
                           object ->
                               precedesCutoff(object, cutoffSecond)
-                                  && !isHidden(object, tombstones, cutoffSecond, since))
+                                  ? Stream.of(object)
+                                      .filter(
+                                          shown ->
+                                              !isHidden(shown, tombstones, cutoffSecond, since))
+                                  : findReplacedVersion(fallbacks.get(object.key()), cutoffSecond)
+                                      .filter(
+                                          replaced ->
+                                              findHider(replaced, tombstones, cutoffSecond)
+                                                  .isEmpty())
+                                      .stream())
                       .toList();
               Set<String> emptyPrefixes = ConcurrentHashMap.newKeySet();
               return Futures.runAll(
@@ -190,23 +214,37 @@ public final class StoreFilter {
         || object.lastModified().getEpochSecond() <= cutoffSecond;
   }
 
+  /** Returns the version that a key had at {@code cutoffSecond}, if a rename has preserved it. */
+  private static Optional<ObjectSummary> findReplacedVersion(
+      List<FallbackCopy> copies, long cutoffSecond) {
+    return FallbackCopies.selectLatest(
+            copies,
+            copy ->
+                copy.getSourceEpochSecond() <= cutoffSecond
+                    && cutoffSecond <= copy.getCutoffEpochSecond())
+        .map(FallbackCopies::toSourceSummary);
+  }
+
+  private Optional<RetainedTombstone> findHider(
+      ObjectSummary object, Tombstones tombstones, long cutoffSecond) {
+    if (tombstones.objects().isEmpty() && tombstones.prefixes().isEmpty()) {
+      return Optional.empty();
+    }
+    return Stream.concat(
+            tombstones.objects().get(object.key()).stream()
+                .flatMap(row -> RetainedTombstones.streamVersions(row, snapshotTimestamp)),
+            tombstones.findAbove(object.key(), cutoffSecond).stream())
+        .filter(tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
+        .filter(
+            tombstone ->
+                !tombstone.getOnlyAtPath()
+                    || StoreRecords.appliesAtCutoff(tombstone.getEpochSecond(), cutoffSecond))
+        .findFirst();
+  }
+
   private boolean isHidden(
       ObjectSummary object, Tombstones tombstones, long cutoffSecond, long since) {
-    if (tombstones.objects().isEmpty() && tombstones.prefixes().isEmpty()) {
-      return false;
-    }
-    Optional<RetainedTombstone> hider =
-        Stream.concat(
-                tombstones.objects().get(object.key()).stream()
-                    .flatMap(row -> RetainedTombstones.streamVersions(row, snapshotTimestamp)),
-                tombstones.findAbove(object.key(), cutoffSecond).stream())
-            .filter(
-                tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
-            .filter(
-                tombstone ->
-                    !tombstone.getOnlyAtPath()
-                        || StoreRecords.appliesAtCutoff(tombstone.getEpochSecond(), cutoffSecond))
-            .findFirst();
+    Optional<RetainedTombstone> hider = findHider(object, tombstones, cutoffSecond);
     hider.ifPresent(
         tombstone -> {
           if (!tombstone.getVerified()) {

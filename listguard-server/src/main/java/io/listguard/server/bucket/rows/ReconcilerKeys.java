@@ -3,6 +3,7 @@ package io.listguard.server.bucket.rows;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.KeyBuilder;
@@ -134,6 +135,18 @@ public record ReconcilerKeys(int partitionCount) {
     return new RowAddress(getPartition(objectKey), getOwnedKey(objectKey));
   }
 
+  /** Locates the row of {@code copy}, in the partition of its source's claim. */
+  public RowAddress locateFallback(FallbackCopy copy) {
+    return new RowAddress(
+        getPartition(copy.getSourceKey()),
+        newFallbackKey(copy.getSourceKey()).add(copy.getStagingKey()).build());
+  }
+
+  /** Starts the keys of the fallback copies of {@code sourceKey}. */
+  static KeyBuilder newFallbackKey(String sourceKey) {
+    return Table.FALLBACK_COPY.newKey().add(sourceKey + SEPARATOR);
+  }
+
   RowAddress locateClaim(String objectKey) {
     return new RowAddress(getPartition(objectKey), Table.CLAIM.newKey().add(objectKey).build());
   }
@@ -211,7 +224,7 @@ public record ReconcilerKeys(int partitionCount) {
   }
 
   /** Starts the keys of the prefix locks, or of the imports, of exactly {@code prefix}. */
-  static KeyBuilder newImportKey(Table table, String prefix) {
+  public static KeyBuilder newImportKey(Table table, String prefix) {
     return table.newKey().add(prefix + SEPARATOR);
   }
 }

@@ -11,8 +11,10 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreClock;
@@ -28,6 +30,7 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,6 +117,33 @@ public final class ClaimSender {
             .build(),
         slot.getEntry().getFile(),
         change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
+  }
+
+  /**
+   * Returns the attempt to copy the object of {@code file} to a new staging key. The claim belongs
+   * to no slot, so it outlasts further renames.
+   *
+   * @param cutoffSecond see {@code FallbackCopy.cutoff_epoch_second}
+   */
+  public ClaimAttempt createFallback(Entry file, long cutoffSecond) {
+    CopyOrigin origin = CopyOrigin.ofFile(file);
+    String key =
+        new StagingKeys(config.incarnation()).createUnleasedKey(origin, scheduler.getRandom());
+    var claim = Claim.newBuilder().setId(origin.createClaimId(scheduler.getRandom()));
+    claim
+        .getWriteBuilder()
+        .setDirectoryId(DirectoryIds.ROOT)
+        .getFallbackCopyBuilder()
+        .setSourceKey(file.getFile().getObjectKey())
+        .setSourceEtag(StoreView.getObjectEtag(file.getFile()))
+        .setSourceEpochSecond(StoreView.getObjectSecond(file))
+        .setLength(file.getFile().getLength())
+        .setCutoffEpochSecond(cutoffSecond)
+        .setStagingKey(key);
+    RowAddress owned = rowKeys.locateOwnershipRow(key);
+    Consumer<Transaction> requireUnowned = owned::requireAbsent;
+    return new ClaimAttempt(
+        key, claim.build(), file.getFile(), requireUnowned.andThen(owned::putEmpty));
   }
 
   /**
@@ -259,7 +289,16 @@ public final class ClaimSender {
           transaction -> {
             row.requireUnchanged(transaction);
             updated.put(transaction);
+            sent.forEach(attempt -> recordFallback(transaction, attempt.claim()));
           });
+    }
+  }
+
+  private void recordFallback(Transaction transaction, Claim claim) {
+    if (claim.getAcknowledged() && claim.getWrite().hasFallbackCopy()) {
+      FallbackCopy copy =
+          claim.getWrite().getFallbackCopy().toBuilder().setStagingEtag(claim.getEtag()).build();
+      rowKeys.locateFallback(copy).put(transaction, copy);
     }
   }
 

@@ -98,7 +98,8 @@ public final class ObjectWriter {
 
   /**
    * Returns the ETag of the new object. Succeeds only if the copy is known to have the source's
-   * attributes, so an acknowledged claim needs no further check.
+   * attributes, so an acknowledged claim needs no further check. A fallback copy is not checked,
+   * because it is used only if its source is gone.
    */
   CompletableFuture<String> writeObject(ClaimAttempt attempt) {
     return attributes
@@ -108,7 +109,8 @@ public final class ObjectWriter {
                 sendWrite(attempt, addStamp(expected, attempt.claim()))
                     .thenCompose(
                         etag ->
-                            !CopyAttributes.isCheckRequired(attempt.source(), expected)
+                            attempt.claim().getWrite().hasFallbackCopy()
+                                    || !CopyAttributes.isCheckRequired(attempt.source(), expected)
                                 ? completedFuture(etag)
                                 : findLostAttributes(attempt, expected)
                                     .handle(
@@ -253,10 +255,19 @@ public final class ObjectWriter {
             head -> {
               if (head.isPresent()
                   && (attempt.claim().hasWrite()
-                      || head.get().summary().lastModified().getEpochSecond() > latestSecond)) {
+                      || head.get().summary().lastModified().getEpochSecond() > latestSecond
+                      || isConcurrentOverwrite(attempt.claim(), head.get()))) {
                 throw new OccupiedKeyException(attempt.key());
               }
             });
+  }
+
+  /** If only the rounding of a date causes this result, the next attempt has the listed ETag. */
+  private static boolean isConcurrentOverwrite(Claim claim, ObjectHead head) {
+    return claim.getVersions().getAdopted()
+        && !head.summary().etag().equals(claim.getEtag())
+        && head.summary().lastModified().getEpochSecond()
+            >= claim.getVersions().getAnyBeforeEpochSecond();
   }
 
   /** Deletes the object of a delete claim, or fails with {@link OccupiedKeyException}. */

@@ -73,6 +73,8 @@ public enum Table {
   RETAINED_TOMBSTONE(43),
   /** Partition 0: an object key or common prefix to HiddenObject. */
   HIDDEN_OBJECT(44),
+  /** (natural key, staging key) to FallbackCopy. */
+  FALLBACK_COPY(50),
   /** Partition 0: the incarnation that was verified to be the bucket's only owner. */
   BUCKET_OWNER(42);
 

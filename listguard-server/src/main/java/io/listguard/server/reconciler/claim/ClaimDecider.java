@@ -55,6 +55,7 @@ public record ClaimDecider(
     DirectChanges directChanges,
     ClaimSender sender,
     CopyChecker checker,
+    FallbackRetention fallbackRetention,
     ObjectClassifier classifier,
     ClaimFinisher finisher) {
   /** {@code observations} are either all deletes, or all writes for one directory. */
@@ -75,6 +76,7 @@ public record ClaimDecider(
           return resolution
               .readSources(observations)
               .thenCompose(unused -> resolution.readFallbackSources(observations))
+              .thenCompose(unused -> resolution.readNeededFallbacks(observations))
               .thenCompose(unused -> resolution.checkCopies(observations))
               .thenCompose(unused -> Futures.mapAll(observations, resolution::confirmStamp))
               .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
@@ -89,7 +91,8 @@ public record ClaimDecider(
     private final ChangeBatch changes;
     private final Set<String> switchedNames = new HashSet<>();
     private Map<String, ObjectSummary> replacedSources = Map.of();
-    private Set<String> namesWithSource = Set.of();
+    private Map<String, FileEntry> fallbackSources = Map.of();
+    private Set<String> neededFallbackKeys = Set.of();
     private Map<String, StoredRow> markers = Map.of();
     private Map<String, CopyChecker.Rejection> rejectedCopies = Map.of();
     private final Map<StoredRow, ClaimRowDecision> decisions = new LinkedHashMap<>();
@@ -130,22 +133,39 @@ public record ClaimDecider(
               });
     }
 
+    /** Reads the fallback sources of the copies that may have to be repeated or checked. */
     CompletableFuture<Void> readFallbackSources(Collection<ClaimObservation> observations) {
       List<String> names =
           observations.stream()
-              .map(observed -> observed.settled().claim().getWrite())
-              .filter(Claim.Write::getFallback)
-              .map(Claim.Write::getName)
+              .filter(
+                  observed ->
+                      observed.state() != ObjectState.EXPECTED
+                          || !observed.settled().claim().getAcknowledged())
+              .map(observed -> observed.settled().claim().getWrite().getName())
               .toList();
       return view.isEmpty()
           ? completedFuture(null)
           : directChanges
-              .findCoveredSources(view.get(), names)
-              .thenAccept(sources -> namesWithSource = sources.keySet());
+              .findFallbackSources(view.get(), names)
+              .thenAccept(sources -> fallbackSources = sources);
+    }
+
+    CompletableFuture<Void> readNeededFallbacks(Collection<ClaimObservation> observations) {
+      return fallbackRetention
+          .findNeededKeys(
+              observations.stream()
+                  .map(observed -> observed.settled().claim())
+                  .filter(claim -> claim.getAcknowledged() && claim.getWrite().hasFallbackCopy())
+                  .toList())
+          .thenAccept(keys -> neededFallbackKeys = keys);
     }
 
     /** Returns the default instance if the claim writes no copy, or if its source is gone. */
     private FileEntry getSource(Claim claim) {
+      FileEntry fallback = fallbackSources.get(claim.getWrite().getName());
+      if (fallback != null) {
+        return fallback;
+      }
       StoredRow marker = markers.get(claim.getWrite().getSourceMarkerKey());
       return marker != null
           ? MarkerRows.toSource(marker)
@@ -241,11 +261,11 @@ public record ClaimDecider(
       if (claim.getAcknowledged() && observed.state() == ObjectState.NONE) {
         lagViolationClaims.add(settled);
       }
-      if (!isCurrent(settled)) {
+      if (claim.getWrite().hasFallbackCopy()) {
+        resolveFallback(observed);
+      } else if (!isCurrent(settled)) {
         // Whatever changed the slot or the path has queued its own task.
         discardWrite(observed);
-      } else if (claim.getWrite().getFallback()) {
-        resolveFallback(observed);
       } else if (observed.state() != ObjectState.EXPECTED && replacedSources.containsKey(name)) {
         followReplacedSource(view.get(), settled, requireNonNull(replacedSources.get(name)));
       } else if (observed.state() == ObjectState.NONE) {
@@ -265,25 +285,18 @@ public record ClaimDecider(
       }
     }
 
-    /**
-     * The copy waits for the one to the file's new key, unless the source is gone or that copy is
-     * overdue.
-     */
     private void resolveFallback(ClaimObservation observed) {
       SettledClaim settled = observed.settled();
-      String name = settled.claim().getWrite().getName();
-      boolean overdue =
-          clock.getLastEpochSecond() - settled.claim().getStartEpochSecond()
-              > config.getDeleteDuration().multipliedBy(2).toSeconds();
-      if (observed.state() != ObjectState.EXPECTED
-          || rejectedCopies.containsKey(settled.key())
-          || (overdue && namesWithSource.contains(name))) {
-        discardWrite(observed);
-      } else if (!namesWithSource.contains(name) && switchedNames.add(name)) {
-        getDecision(settled).verifiedWrites.add(observed);
-      } else {
+      if (neededFallbackKeys.contains(settled.key())) {
         postpone(settled, /* problem= */ "");
+        return;
       }
+      discardWrite(observed);
+      getDecision(settled)
+          .taskChanges
+          .add(
+              recorder.rowKeys().locateFallback(settled.claim().getWrite().getFallbackCopy())
+                  ::delete);
     }
 
     /** The claim waits for the next scan, which finds the slot changed. */
@@ -353,11 +366,13 @@ public record ClaimDecider(
       } else if (observed.state() == ObjectState.NONE
           && (claim.getAcknowledged()
               || !claim.getProblem().isEmpty()
-              // A repeated DELETE of an absent key could hit only its producer's next write.
-              || (claim.getVersions().getAdopted() && claim.getAttemptCount() > 0))) {
+              // A DELETE of an absent key could hit only a producer's next write.
+              || claim.getVersions().getAdopted()
+              || (claim.getVersions().getBackedDirectoryId() != 0
+                  && claim.getAttemptCount() > 0))) {
         getDecision(settled).verifiedDeletes.add(settled);
       } else {
-        if (claim.getAcknowledged()) {
+        if (claim.getAcknowledged() && !mayFollowDelete(observed)) {
           lagViolationClaims.add(settled);
         }
         Claim.Builder renewed = claim.toBuilder();
@@ -375,6 +390,16 @@ public record ClaimDecider(
         // A key that looks absent is deleted too, or lag past the bound would leak its object.
         retry(settled.withClaim(renewed), FileEntry.getDefaultInstance());
       }
+    }
+
+    /** A DELETE that precedes its call's cutoff can be followed by a write that the call covers. */
+    private boolean mayFollowDelete(ClaimObservation observed) {
+      Claim claim = observed.settled().claim();
+      long second = observed.getEpochSecond();
+      return second < claim.getVersions().getAnyBeforeEpochSecond()
+          && second + config.clockMargin().toSeconds() + 1 >= claim.getStartEpochSecond()
+          && (second > claim.getVersions().getEpochSecond()
+              || !observed.object().etag().equals(claim.getEtag()));
     }
 
     private void retry(SettledClaim settled, FileEntry source) {

@@ -11,6 +11,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.queue.PendingSlot;
@@ -30,6 +31,7 @@ import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.bucket.write.CopyAttributes;
+import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
@@ -67,6 +69,7 @@ public record Relocator(
     DirectoryViewReader views,
     StoreProbe probe,
     StoreClock clock,
+    DirectChanges directChanges,
     ClaimSender sender) {
   private static final String SUCCESS_NAME = "_SUCCESS";
 
@@ -127,6 +130,7 @@ public record Relocator(
     private final BiConsumer<Transaction, PendingSlot> deleteTask;
     private final Map<String, PendingSlot> candidates = new LinkedHashMap<>();
     private final List<ClaimAttempt> attempts = new ArrayList<>();
+    private Map<String, FileEntry> fallbackSources = Map.of();
 
     Relocation(
         DirectoryView view,
@@ -157,7 +161,17 @@ public record Relocator(
       }
       return rowFinder
           .isPrefixLocked(view.prefix())
-          .thenCompose(locked -> locked ? completedFuture(List.of()) : claimFreeKeys());
+          .thenCompose(
+              locked ->
+                  locked
+                      ? completedFuture(List.of())
+                      : readFallbackSources().thenCompose(unused -> claimFreeKeys()));
+    }
+
+    private CompletableFuture<Void> readFallbackSources() {
+      return directChanges
+          .findFallbackSources(view, candidates.values().stream().map(PendingSlot::name).toList())
+          .thenAccept(sources -> fallbackSources = sources);
     }
 
     private CompletableFuture<List<ClaimAttempt>> claimFreeKeys() {
@@ -273,7 +287,7 @@ public record Relocator(
     }
 
     private void addAttempt(String key, PendingSlot file) {
-      attempts.add(
+      ClaimAttempt write =
           sender.createWrite(
               view,
               file.name(),
@@ -281,7 +295,13 @@ public record Relocator(
               transaction -> {
                 view.requireUnchanged(transaction, file.name());
                 deleteTask.accept(transaction, file);
-              }));
+              });
+      attempts.add(
+          new ClaimAttempt(
+              key,
+              write.claim(),
+              fallbackSources.getOrDefault(file.name(), write.source()),
+              write.change()));
     }
   }
 

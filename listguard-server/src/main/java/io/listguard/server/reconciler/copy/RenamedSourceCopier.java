@@ -2,96 +2,209 @@ package io.listguard.server.reconciler.copy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ListPages;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.Rename;
-import io.listguard.protocol.wire.Target;
-import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.read.KeySightings;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.StagingKeys;
-import io.listguard.server.bucket.write.ClaimAttempt;
-import io.listguard.server.bucket.write.ClaimSender;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.ownership.BucketOwnership;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies another producer's object to a staging key before the rename of its file is answered. The
- * copy to the new key comes a lag bound later, and the producer may have reused the old key by
- * then.
+ * Makes the fallback copies of renamed files before the rename is answered. The copy to the new key
+ * comes a lag bound later, and a producer may have reused the old key by then.
+ *
+ * <p>It covers the files and directories that came from the store, and the files in those
+ * directories. What remains at the timeout is copied after the reply.
  */
 public record RenamedSourceCopier(
     WorkRecorder recorder,
+    NamespaceService namespace,
     DirectoryViewReader views,
     BucketOwnership ownership,
     ReconcilerMonitor monitor,
-    ClaimSender sender) {
+    FallbackCopier copier) {
+  private static final int MAX_CONCURRENT_SUBDIRECTORIES = 16;
+
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishRenames}. */
-  public CompletableFuture<Void> copySources(List<Rename> renames, Duration timeout) {
-    if (timeout.isNegative() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
-      return completedFuture(null);
+  public CompletableFuture<Long> copySources(List<Rename> renames, Duration timeout) {
+    List<Rename> exposed = renames.stream().filter(this::mayHaveDirectWriters).toList();
+    if (exposed.isEmpty() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
+      return completedFuture(0L);
     }
-    Map<Long, Set<String>> namesByDirectory = new LinkedHashMap<>();
-    for (Rename rename : renames) {
-      Target destination = rename.getDestination();
-      namesByDirectory
-          .computeIfAbsent(
-              destination.getParent().getDirectoryId(), unused -> new LinkedHashSet<>())
-          .add(NamespacePath.parse(destination.getPath()).getName());
-    }
+    var walk = new SourceWalk();
     var reply = new CompletableFuture<Void>();
     Scheduler.Timer timer =
-        recorder.scheduler().scheduleTimeout(timeout, () -> reply.complete(null));
+        recorder
+            .scheduler()
+            .scheduleTimeout(Comparators.max(Duration.ZERO, timeout), () -> reply.complete(null));
     Futures.forward(
         Futures.runAll(
-                namesByDirectory.entrySet(),
-                siblings ->
-                    views
-                        .readDirectory(siblings.getKey(), siblings.getValue())
-                        .thenComposeAsync(
-                            view -> view.map(this::copySiblings).orElse(completedFuture(null)),
-                            recorder.scheduler()))
+                Multimaps.index(
+                        exposed, rename -> rename.getDestination().getParent().getDirectoryId())
+                    .asMap()
+                    .entrySet(),
+                siblings -> walk.visitDestinations(siblings.getKey(), siblings.getValue()))
             .exceptionally(monitor::reportFailure)
             .thenRun(timer::cancel),
         reply);
-    return reply;
+    return reply.thenApply(unused -> walk.latestCutoffSecond.get());
   }
 
-  private CompletableFuture<Void> copySiblings(DirectoryView view) {
-    var stagingKeys = new StagingKeys(recorder.config().incarnation());
-    List<List<ClaimAttempt>> attempts = new ArrayList<>();
-    view.slots()
-        .forEach(
-            (name, slot) -> {
-              Entry entry = slot.getEntry();
-              if (DirectoryView.needsCopy(entry, view.prefix() + name)
-                  && StagingKeys.isNaturalKey(entry.getFile().getObjectKey())
-                  && entry.getFile().getCopyEpochSecond() == 0) {
-                String key =
-                    stagingKeys.createUnleasedKey(
-                        CopyOrigin.ofFile(entry), recorder.scheduler().getRandom());
-                ClaimAttempt attempt =
-                    sender.createWrite(
-                        view, name, key, transaction -> view.requireUnchanged(transaction, name));
-                Claim.Builder claim = attempt.claim().toBuilder();
-                claim.getWriteBuilder().setFallback(true);
-                attempts.add(
-                    List.of(
-                        new ClaimAttempt(key, claim.build(), attempt.source(), attempt.change())));
-              }
-            });
-    return sender.runAttempts(attempts).thenRun(() -> {});
+  private boolean mayHaveDirectWriters(Rename rename) {
+    if (!DirectoryIds.isBacked(rename.getSource().getParent().getDirectoryId())) {
+      return false;
+    }
+    NamespacePath path = NamespacePath.parse(rename.getSource().getPath());
+    return recorder.config().exclusivePaths().stream().noneMatch(path::startsWith);
+  }
+
+  /** Finds the objects that one request has renamed. */
+  private final class SourceWalk {
+    final AtomicLong latestCutoffSecond = new AtomicLong();
+
+    /** When the copies so far end at {@code reconciler.max-directory-rate}. */
+    private long nextStartNanos = recorder.scheduler().nanoTime();
+
+    private CompletableFuture<Void> copyPaced(List<FallbackCopier.Source> sources) {
+      return sources.isEmpty()
+          ? completedFuture(null)
+          : recorder
+              .scheduler()
+              .sleep(reserveRate(sources.size()))
+              .thenCompose(unused -> copier.copyObjects(sources));
+    }
+
+    /** Returns the delay until {@code objectCount} more copies may start. */
+    private synchronized Duration reserveRate(int objectCount) {
+      long nowNanos = recorder.scheduler().nanoTime();
+      Duration delay = Duration.ofNanos(Math.max(0, nextStartNanos - nowNanos));
+      Duration interval =
+          Duration.ofSeconds(objectCount).dividedBy(recorder.config().maxDirectoryRate());
+      nextStartNanos = nowNanos + delay.plus(interval).toNanos();
+      return delay;
+    }
+
+    CompletableFuture<Void> visitDestinations(long directoryId, Collection<Rename> renames) {
+      List<String> names =
+          renames.stream()
+              .map(rename -> NamespacePath.parse(rename.getDestination().getPath()).getName())
+              .toList();
+      return views
+          .readDirectory(directoryId, names)
+          .thenComposeAsync(
+              view ->
+                  view.map(live -> visitSlots(live, /* listedPrefix= */ null))
+                      .orElse(completedFuture(null)),
+              recorder.scheduler());
+    }
+
+    /** {@code listedPrefix} is a prefix whose objects an ancestor's listing has covered. */
+    private CompletableFuture<Void> visitSlots(DirectoryView view, @Nullable String listedPrefix) {
+      List<FallbackCopier.Source> sources = new ArrayList<>();
+      List<Long> subdirectoryIds = new ArrayList<>();
+      view.slots()
+          .forEach(
+              (name, slot) -> {
+                Entry entry = slot.getEntry();
+                if (DirectoryView.needsCopy(entry, view.prefix() + name) && isExposed(entry)) {
+                  long second = view.directory().getRenameSecond(entry);
+                  latestCutoffSecond.accumulateAndGet(second, Math::max);
+                  sources.add(new FallbackCopier.Source(entry, second));
+                } else if (DirectoryIds.isBacked(entry.getDirectory().getDirectoryId())) {
+                  subdirectoryIds.add(entry.getDirectory().getDirectoryId());
+                }
+              });
+      var limiter = new ConcurrencyLimiter(recorder.scheduler(), MAX_CONCURRENT_SUBDIRECTORIES);
+      return CompletableFuture.allOf(
+          copyPaced(sources),
+          Futures.runAll(
+              subdirectoryIds, id -> limiter.run(() -> visitDirectory(id, listedPrefix))));
+    }
+
+    /** The root is merged in every cluster, so there only an object of a producer counts. */
+    private boolean isExposed(Entry file) {
+      String key = file.getFile().getObjectKey();
+      return StagingKeys.isNaturalKey(key)
+          && (file.getFile().getCopyEpochSecond() == 0 || key.contains("/"));
+    }
+
+    private CompletableFuture<Void> visitDirectory(long id, @Nullable String listedPrefix) {
+      return views
+          .readDirectory(id, List.of())
+          .thenCompose(
+              found -> {
+                if (found.isEmpty()) {
+                  return completedFuture(null);
+                }
+                DirectoryView view = found.get();
+                String prefix = view.directory().getBackingPrefix();
+                boolean needsListing =
+                    view.merged()
+                        && !prefix.equals(view.prefix())
+                        && (listedPrefix == null || !prefix.startsWith(listedPrefix));
+                return (needsListing
+                        ? visitObjects(view.directory())
+                        : CompletableFuture.<Void>completedFuture(null))
+                    .thenCompose(
+                        unused ->
+                            views.scanSlots(
+                                id,
+                                /* tombstones= */ false,
+                                page ->
+                                    visitSlots(
+                                            view.withSlots(page),
+                                            needsListing ? prefix : listedPrefix)
+                                        .thenApply(visited -> true)))
+                    .thenRun(() -> {});
+              });
+    }
+
+    /** The objects get no entries yet, because the store may still show some that were deleted. */
+    private CompletableFuture<Void> visitObjects(IndexedDirectory directory) {
+      return ListPages.visit(
+          namespace.getStoreView().forDirectory(directory)::listPage,
+          ListRequest.ofPrefix(directory.getBackingPrefix()),
+          page ->
+              copyPaced(
+                      page.objects().stream()
+                          .filter(object -> isFileKey(object.key()))
+                          .map(
+                              object ->
+                                  new FallbackCopier.Source(
+                                      StoreView.toFile(object, ObjectMetadata.EMPTY),
+                                      directory.getCutoffSecond()))
+                          .toList())
+                  .thenApply(unused -> true));
+    }
+  }
+
+  private static boolean isFileKey(String key) {
+    return KeySightings.isPath(key)
+        && !key.endsWith("/")
+        && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX);
   }
 }

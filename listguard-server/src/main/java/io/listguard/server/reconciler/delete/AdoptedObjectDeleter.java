@@ -1,15 +1,21 @@
 package io.listguard.server.reconciler.delete;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
@@ -19,134 +25,221 @@ import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.ownership.BucketOwnership;
+import io.listguard.server.reconciler.copy.FallbackCopier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Deletes another producer's object in a merged directory before the client's delete is answered.
+ * Deletes the objects of a merged directory before the client's delete is answered.
  *
  * <p>A DELETE can destroy any write of the preceding lag bound. Before the reply, those writes are
  * earlier than the call or concurrent with it. Whatever is not done here is left to the scans.
+ *
+ * <p>Open readers continue from a fallback copy, for which the DELETE waits half of the remaining
+ * time.
  */
 public record AdoptedObjectDeleter(
     WorkRecorder recorder,
     RowFinder rowFinder,
     BucketOwnership ownership,
     ReconcilerMonitor monitor,
+    StoreProbe probe,
+    DeletedSubtreeScanner subtrees,
+    FallbackCopier copier,
     ClaimSender sender) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishDeletes}. */
-  public CompletableFuture<Void> deleteObjects(List<Delete> deletes, Duration timeout) {
+  public CompletableFuture<Void> deleteObjects(
+      List<Delete> deletes, long cutoffSecond, Duration timeout) {
     Map<Long, Set<String>> keysByDirectory = new LinkedHashMap<>();
+    List<String> prefixes = new ArrayList<>();
     for (Delete delete : deletes) {
       long directoryId = delete.getTarget().getParent().getDirectoryId();
-      if (DirectoryIds.isBacked(directoryId) && delete.getExpectedKind() != Delete.Kind.DIRECTORY) {
-        NamespacePath path = NamespacePath.parse(delete.getTarget().getPath());
-        if (recorder.config().exclusivePaths().stream().noneMatch(path::startsWith)) {
-          keysByDirectory
-              .computeIfAbsent(directoryId, unused -> new LinkedHashSet<>())
-              .add(path.toKey());
-        }
+      if (!DirectoryIds.isBacked(directoryId)) {
+        continue;
+      }
+      NamespacePath path = NamespacePath.parse(delete.getTarget().getPath());
+      if (recorder.config().exclusivePaths().stream().anyMatch(path::startsWith)) {
+        continue;
+      }
+      if (delete.getExpectedKind() != Delete.Kind.DIRECTORY) {
+        keysByDirectory
+            .computeIfAbsent(directoryId, unused -> new LinkedHashSet<>())
+            .add(path.toKey());
+      }
+      if (delete.getRecursive() && cutoffSecond != 0) {
+        prefixes.add(path.toPrefix());
       }
     }
-    if (keysByDirectory.isEmpty()
+    if ((keysByDirectory.isEmpty() && prefixes.isEmpty())
         || timeout.isNegative()
         || !ownership.isConfirmed()
         || !ownership.isRecentlyVerified()) {
       return completedFuture(null);
     }
-    var reply = new CompletableFuture<Void>();
-    Scheduler.Timer timer =
-        recorder.scheduler().scheduleTimeout(timeout, () -> reply.complete(null));
-    Futures.forward(
-        Futures.runAll(
+    var deletion = new Deletion(recorder.scheduler().nanoTime() + timeout.toNanos());
+    completeWithin(
+        timeout,
+        CompletableFuture.allOf(
+            Futures.runAll(
                 keysByDirectory.entrySet(),
-                siblings -> deleteSiblings(siblings.getKey(), siblings.getValue(), reply))
-            .exceptionally(monitor::reportFailure)
-            .thenRun(timer::cancel),
-        reply);
-    return reply;
+                siblings -> deletion.deleteSiblings(siblings.getKey(), siblings.getValue())),
+            Futures.runAll(
+                prefixes,
+                prefix ->
+                    subtrees.scanSubtree(
+                        prefix, cutoffSecond, deletion.reply::isDone, deletion::deletePage))),
+        deletion.reply);
+    return deletion.reply;
   }
 
-  private CompletableFuture<Void> deleteSiblings(
-      long directoryId, Set<String> keys, CompletableFuture<Void> reply) {
-    Index index = recorder.index();
-    Function<String, RowAddress> locateRelease =
-        key ->
-            recorder
-                .rowKeys()
-                .locateRelease(
-                    index.getLayout(directoryId).getPartition(ReconcilerKeys.getLastName(key)),
-                    key);
-    return index
-        .takeTimestamp()
-        .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
-        .thenCompose(
-            merged ->
-                merged
-                    ? rowFinder
-                        .findRows(keys, locateRelease)
-                        .thenCompose(releases -> deleteReleased(keys, releases, reply))
-                    : completedFuture(null));
+  /** Completes {@code result} normally when {@code work} has ended, or after {@code timeout}. */
+  private void completeWithin(
+      Duration timeout, CompletableFuture<Void> work, CompletableFuture<Void> result) {
+    Scheduler.Timer timer =
+        recorder.scheduler().scheduleTimeout(timeout, () -> result.complete(null));
+    Futures.forward(work.exceptionally(monitor::reportFailure).thenRun(timer::cancel), result);
   }
 
-  private CompletableFuture<Void> deleteReleased(
-      Set<String> keys, Map<String, StoredRow> releases, CompletableFuture<Void> reply) {
-    if (reply.isDone()) {
-      return completedFuture(null);
+  /** The early deletes of one request. */
+  private final class Deletion {
+    final CompletableFuture<Void> reply = new CompletableFuture<>();
+    private final long deadlineNanos;
+
+    Deletion(long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
     }
-    Set<String> unsentKeys = new LinkedHashSet<>(keys);
-    List<List<ClaimAttempt>> attempts = new ArrayList<>();
-    releases.forEach(
-        (key, row) -> {
-          Map<String, Claim> claims = recorder.createDeleteClaims(row);
-          Claim claim = claims.getOrDefault(key, Claim.getDefaultInstance());
-          if (claims.size() == 1 && claim.getVersions().getAdopted()) {
-            attempts.add(
-                List.of(new ClaimAttempt(key, claim, FileEntry.getDefaultInstance(), row::delete)));
-          } else {
-            unsentKeys.remove(key);
-          }
-        });
-    return sender
-        .runAttempts(attempts)
-        .thenCompose(
-            sent -> {
-              sent.forEach(attempt -> unsentKeys.remove(attempt.key()));
-              return rowFinder.findOwned(unsentKeys);
-            })
-        .thenCompose(
-            owned ->
-                owned.isEmpty()
-                    ? completedFuture(null)
-                    : awaitAcknowledgements(owned.keySet(), reply));
+
+    CompletableFuture<Void> deleteSiblings(long directoryId, Set<String> keys) {
+      Index index = recorder.index();
+      Function<String, RowAddress> locateRelease =
+          key ->
+              recorder
+                  .rowKeys()
+                  .locateRelease(
+                      index.getLayout(directoryId).getPartition(ReconcilerKeys.getLastName(key)),
+                      key);
+      return index
+          .takeTimestamp()
+          .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
+          .thenCompose(
+              merged ->
+                  merged
+                      ? rowFinder
+                          .findRows(keys, locateRelease)
+                          .thenCompose(releases -> deleteReleased(keys, releases))
+                      : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> deleteReleased(
+        Set<String> keys, Map<String, StoredRow> releases) {
+      Set<String> awaitedKeys = new LinkedHashSet<>(keys);
+      List<ClaimAttempt> attempts = new ArrayList<>();
+      releases.forEach(
+          (key, row) -> {
+            Map<String, Claim> claims = recorder.createDeleteClaims(row);
+            Claim claim = claims.getOrDefault(key, Claim.getDefaultInstance());
+            if (claims.size() == 1 && mayHaveDirectWriter(claim.getVersions())) {
+              attempts.add(
+                  new ClaimAttempt(key, claim, FileEntry.getDefaultInstance(), row::delete));
+            } else {
+              awaitedKeys.remove(key);
+            }
+          });
+      return copyAndDelete(
+          Futures.mapAll(attempts, AdoptedObjectDeleter.this::findFile)
+              .thenApply(files -> files.stream().flatMap(Optional::stream).toList()),
+          attempts,
+          awaitedKeys);
+    }
+
+    CompletableFuture<Void> deletePage(DeletedSubtreeScanner.Page page) {
+      return copyAndDelete(
+          completedFuture(
+              Lists.transform(
+                  page.attempts(), attempt -> requireNonNull(page.files().get(attempt.key())))),
+          page.attempts(),
+          page.files().keySet());
+    }
+
+    /**
+     * Sends {@code attempts} even if {@code files} cannot be copied, because a later DELETE can
+     * lose a write, and a missing copy only fails a read. Then waits for the other sibling {@code
+     * keys}.
+     */
+    private CompletableFuture<Void> copyAndDelete(
+        CompletableFuture<List<Entry>> files, List<ClaimAttempt> attempts, Set<String> keys) {
+      var copied = new CompletableFuture<Void>();
+      completeWithin(
+          Duration.ofNanos(Math.max(0, deadlineNanos - recorder.scheduler().nanoTime()) / 2),
+          files.thenCompose(
+              found ->
+                  copier.copyObjects(
+                      Lists.transform(
+                          found, file -> new FallbackCopier.Source(file, /* cutoffSecond= */ 0)))),
+          copied);
+      Set<String> unsentKeys = new LinkedHashSet<>(keys);
+      return copied
+          .thenCompose(
+              unused ->
+                  sender.runAttempts(
+                      reply.isDone() ? List.of() : Lists.transform(attempts, List::of)))
+          .thenCompose(
+              sent -> {
+                sent.forEach(attempt -> unsentKeys.remove(attempt.key()));
+                return rowFinder.findOwned(unsentKeys);
+              })
+          .thenCompose(
+              owned ->
+                  owned.isEmpty() ? completedFuture(null) : awaitAcknowledgements(owned.keySet()));
+    }
+
+    /** An earlier attempt of the same request may still be deleting {@code keys}, on any node. */
+    private CompletableFuture<Void> awaitAcknowledgements(Set<String> keys) {
+      return Futures.repeatWhile(
+          () ->
+              ClaimRows.findClaims(rowFinder, keys)
+                  .thenCompose(
+                      claims ->
+                          !reply.isDone()
+                                  && claims.stream().anyMatch(AdoptedObjectDeleter::isInFlight)
+                              ? recorder.scheduler().sleep(POLL_INTERVAL).thenApply(unused -> true)
+                              : completedFuture(false)));
+    }
   }
 
-  /** An earlier attempt of the same request may still be deleting {@code keys}, on any node. */
-  private CompletableFuture<Void> awaitAcknowledgements(
-      Set<String> keys, CompletableFuture<Void> reply) {
-    return Futures.repeatWhile(
-        () ->
-            ClaimRows.findClaims(rowFinder, keys)
-                .thenCompose(
-                    claims ->
-                        !reply.isDone()
-                                && claims.stream().anyMatch(AdoptedObjectDeleter::isInFlight)
-                            ? recorder.scheduler().sleep(POLL_INTERVAL).thenApply(unused -> true)
-                            : completedFuture(false)));
+  /** The root is merged in every cluster, so there only an object of a producer counts. */
+  private static boolean mayHaveDirectWriter(ReleasedVersions versions) {
+    long directoryId = versions.getBackedDirectoryId();
+    return versions.getAdopted() || (directoryId != 0 && directoryId != DirectoryIds.ROOT);
+  }
+
+  /** Returns the file that {@code attempt} deletes. A release does not record its length. */
+  private CompletableFuture<Optional<Entry>> findFile(ClaimAttempt attempt) {
+    return ObjectStoreException.recover(
+            probe.findHead(attempt.key()),
+            ObjectStoreException.Kind.REJECTED,
+            rejection -> completedFuture(Optional.empty()))
+        .thenApply(
+            found ->
+                found
+                    .filter(head -> head.summary().etag().equals(attempt.claim().getEtag()))
+                    .map(head -> StoreView.toFile(head.summary(), head.metadata())));
   }
 
   private static boolean isInFlight(Claim claim) {
-    return claim.getVersions().getAdopted()
+    return claim.getVersions().getNeedsHeadCheck()
         && claim.getAttemptCount() == 1
         && !claim.getAcknowledged();
   }

@@ -1,0 +1,80 @@
+package io.listguard.server.bucket.rows;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.server.bucket.proto.FallbackCopy;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Reads the rows of fallback copies: staging objects that preserve a version of a natural key.
+ *
+ * <p>Invariant: a row is written with the acknowledgement of its copy's claim, and deleted when
+ * that claim turns into a delete.
+ */
+public record FallbackCopies(RowFinder rows) {
+  /** A key has several rows only after concurrent attempts of a request, or repeated renames. */
+  private static final int MAX_ROWS_PER_KEY = 32;
+
+  /** Returns the copies of {@code sourceKeys}, by source key. */
+  public CompletableFuture<ListMultimap<String, FallbackCopy>> findCopies(
+      Collection<String> sourceKeys) {
+    if (sourceKeys.isEmpty()) {
+      return completedFuture(ArrayListMultimap.create());
+    }
+    return Futures.mapAll(
+            Multimaps.index(sourceKeys, rows.rowKeys()::getPartition).asMap().entrySet(),
+            group ->
+                rows.runQueries(
+                    group.getKey(),
+                    group.getValue().stream()
+                        .map(ReconcilerKeys::newFallbackKey)
+                        .map(prefix -> RowFinder.createRangeQuery(prefix, MAX_ROWS_PER_KEY))
+                        .toList()))
+        .thenApply(
+            partitions ->
+                Multimaps.index(
+                    partitions.stream()
+                        .flatMap(List::stream)
+                        .flatMap(List::stream)
+                        .map(row -> row.parse(FallbackCopy.parser()))
+                        .toList(),
+                    FallbackCopy::getSourceKey));
+  }
+
+  /** Returns the copy of the latest version among those of {@code copies} that match. */
+  public static Optional<FallbackCopy> selectLatest(
+      List<FallbackCopy> copies, Predicate<FallbackCopy> condition) {
+    return copies.stream()
+        .filter(condition)
+        .max(Comparator.comparingLong(FallbackCopy::getSourceEpochSecond));
+  }
+
+  /** Returns the preserved version as a listing of its natural key showed it. */
+  public static ObjectSummary toSourceSummary(FallbackCopy copy) {
+    return new ObjectSummary(
+        copy.getSourceKey(),
+        copy.getLength(),
+        copy.getSourceEtag(),
+        Instant.ofEpochSecond(copy.getSourceEpochSecond()));
+  }
+
+  /** Returns {@code file} with {@code copy} as its object. */
+  public static FileEntry redirectToCopy(FileEntry file, FallbackCopy copy) {
+    return file.toBuilder()
+        .setObjectKey(copy.getStagingKey())
+        .setObjectEtag(copy.getStagingEtag())
+        .build();
+  }
+}

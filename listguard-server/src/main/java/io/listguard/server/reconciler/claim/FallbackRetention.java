@@ -1,0 +1,121 @@
+package io.listguard.server.reconciler.claim;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Multimaps;
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.FallbackCopy;
+import io.listguard.server.bucket.read.StoreClock;
+import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceService;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Decides how long a fallback copy stays.
+ *
+ * <p>Invariant: the copy of a deleted object stays for the delete grace. That of a renamed one
+ * stays while a file at another path can refer to its source key: while that key's prefix is
+ * locked, or the key is owned by anything but the file at its own path.
+ */
+public record FallbackRetention(
+    ReconcilerConfig config,
+    NamespaceService namespace,
+    RowFinder rowFinder,
+    DirectoryViewReader views,
+    StoreClock clock) {
+  /** Returns the staging keys of the fallback {@code claims} whose copies must stay. */
+  CompletableFuture<Set<String>> findNeededKeys(List<Claim> claims) {
+    Set<String> neededKeys = ConcurrentHashMap.newKeySet();
+    claims.stream()
+        .filter(claim -> getAge(claim).compareTo(config.deleteGrace().plusSeconds(1)) <= 0)
+        .forEach(claim -> neededKeys.add(claim.getWrite().getFallbackCopy().getStagingKey()));
+    List<FallbackCopy> renamed =
+        claims.stream()
+            .map(claim -> claim.getWrite().getFallbackCopy())
+            .filter(copy -> copy.getCutoffEpochSecond() != 0)
+            .toList();
+    return Futures.runAll(
+            Multimaps.index(renamed, copy -> ReconcilerKeys.getParentPrefix(copy.getSourceKey()))
+                .asMap()
+                .entrySet(),
+            siblings ->
+                findDisplacedKeys(
+                        siblings.getKey(),
+                        siblings.getValue().stream().map(FallbackCopy::getSourceKey).toList())
+                    .thenAccept(
+                        displacedKeys ->
+                            siblings.getValue().stream()
+                                .filter(copy -> displacedKeys.contains(copy.getSourceKey()))
+                                .forEach(copy -> neededKeys.add(copy.getStagingKey()))))
+        .thenApply(unused -> neededKeys);
+  }
+
+  private Duration getAge(Claim claim) {
+    return Duration.ofSeconds(clock.getLastEpochSecond() - claim.getStartEpochSecond());
+  }
+
+  /** A prefix lock turns into owned objects, so it is read first. */
+  private CompletableFuture<Set<String>> findDisplacedKeys(String prefix, List<String> keys) {
+    return rowFinder
+        .isPrefixLocked(prefix)
+        .thenCompose(
+            locked ->
+                locked
+                    ? completedFuture(Set.copyOf(keys))
+                    : rowFinder
+                        .findOwned(keys)
+                        .thenCompose(owned -> removeKeysAtOwnPaths(prefix, owned.keySet())));
+  }
+
+  private CompletableFuture<Set<String>> removeKeysAtOwnPaths(
+      String prefix, Collection<String> ownedKeys) {
+    Set<String> remainingKeys = new HashSet<>(ownedKeys);
+    if (ownedKeys.isEmpty()) {
+      return completedFuture(remainingKeys);
+    }
+    NamespacePath parent = NamespacePath.parse("/" + ownedKeys.iterator().next()).getParent();
+    List<String> names = ownedKeys.stream().map(ReconcilerKeys::getLastName).toList();
+    return namespace
+        .getIndex()
+        .takeTimestamp()
+        .thenCompose(
+            timestamp ->
+                namespace
+                    .getPaths()
+                    .locate(parent, timestamp)
+                    .thenCompose(
+                        location ->
+                            location instanceof Location.Directory found
+                                ? views.readSlots(found.directory(), names, timestamp)
+                                : completedFuture(Optional.empty())))
+        .thenApply(
+            view -> {
+              view.ifPresent(
+                  live ->
+                      live.slots()
+                          .forEach(
+                              (name, slot) -> {
+                                if (slot.getEntry()
+                                    .getFile()
+                                    .getObjectKey()
+                                    .equals(prefix + name)) {
+                                  remainingKeys.remove(prefix + name);
+                                }
+                              }));
+              return remainingKeys;
+            });
+  }
+}

@@ -1,0 +1,206 @@
+package io.listguard.verification.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.CreateOptions;
+import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.OpenFile;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Settings;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.testing.KnownIssue;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A renamed or deleted file whose object leaves its key before the reconciler is done with it. */
+class FallbackCopyTest {
+  private static final Duration LAG = Duration.ofSeconds(8);
+  private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+  private static final String CONTENTS = "the converged bucket";
+
+  private final SimulatedScheduler world = new SimulatedScheduler(0);
+  private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final ListGuardClient client =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS)
+          .startClient(0, /* singleNode= */ true, Duration.ofMinutes(1))
+          .api();
+
+  @BeforeEach
+  void writeFirstJob() {
+    bucket.putObject("staging/day/part", "first");
+    world.runFor(LAG.multipliedBy(3));
+    // Without lag, no copy or read finds the replaced version by chance.
+    setLag(Duration.ZERO);
+  }
+
+  private void setLag(Duration lag) {
+    String text = lag.toSeconds() + "s";
+    bucket
+        .getControl()
+        .configure(
+            Map.of(
+                "simulator.lag-mode", "worst-case",
+                "simulator.list-lag", text,
+                "simulator.delete-lag", text,
+                "simulator.overwrite-lag", text));
+  }
+
+  private void importRoot() {
+    var request = OverlayRequest.newBuilder().setStartImport("/").build();
+    world.await(client.sendOverlayAsync(request, Duration.ofMinutes(1)));
+    world.runFor(LAG.multipliedBy(4));
+  }
+
+  private void renamePath(String source, String destination) {
+    world.await(client.renameAsync(source, destination));
+  }
+
+  private String readFile(OpenFile file) {
+    ByteBuffer buffer = ByteBuffer.allocate(100);
+    return new String(buffer.array(), 0, world.await(file.read(0, buffer)), UTF_8);
+  }
+
+  private List<String> listFiles(String path) {
+    return world.await(client.listAsync(path, ListOptions.RECURSIVE)).stream()
+        .filter(entry -> !entry.isDirectory())
+        .map(ListingEntry::toKey)
+        .toList();
+  }
+
+  /** No staging object may remain. */
+  private void assertConvergesTo(Map<String, String> expected) {
+    world.runFor(LAG.multipliedBy(40));
+    Map<String, String> contents = new TreeMap<>(bucket.getContents());
+    contents.keySet().removeIf(key -> key.startsWith(".listguard/owners/") || key.endsWith("/"));
+    assertThat(contents).as(CONTENTS).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, /staging, output/day/part",
+    "true, /staging, output/day/part",
+    "true, /staging/day/part, output"
+  })
+  void renamedFileSurvivesAnOverwriteOfItsOldKey(boolean imported, String source, String newKey) {
+    if (imported) {
+      importRoot();
+    }
+    renamePath(source, "/output");
+    bucket.putObject("staging/day/part", "second job");
+
+    assertThat(listFiles("/")).contains(newKey);
+    long startNanos = world.nanoTime();
+    assertThat(readFile(world.await(client.openAsync("/" + newKey)))).isEqualTo("first");
+    assertThat(Duration.ofNanos(world.nanoTime() - startNanos)).isLessThan(LAG);
+    assertConvergesTo(Map.of(newKey, "first", "staging/day/part", "second job"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/staging, output/day/part", "/staging/day/part, output"})
+  void fileThatIsRenamedTwiceSurvivesAnOverwriteInBetween(String source, String newKey) {
+    renamePath(source, "/_temporary");
+    bucket.putObject("staging/day/part", "second job");
+    world.runFor(LAG.dividedBy(2));
+    renamePath("/_temporary", "/_temporary2");
+    world.runFor(LAG.multipliedBy(8));
+    renamePath("/_temporary2", "/output");
+
+    assertConvergesTo(Map.of(newKey, "first", "staging/day/part", "second job"));
+  }
+
+  @Test
+  void fileOfAnImportedDirectorySurvivesADeleteOfItsOldKey() {
+    importRoot();
+    renamePath("/staging", "/output");
+    bucket.deleteObject("staging/day/part");
+
+    assertConvergesTo(Map.of("output/day/part", "first"));
+  }
+
+  @Test
+  void fileOfAMergedDirectorySurvivesADeleteAfterTheScan() {
+    renamePath("/staging", "/_temporary");
+    world.runFor(LAG.multipliedBy(2));
+    bucket.deleteObject("staging/day/part");
+
+    assertConvergesTo(Map.of("_temporary/day/part", "first"));
+  }
+
+  @Test
+  void clientsFileInAMergedDirectorySurvivesAnOverwriteOfItsOldKey() {
+    world.await(client.putAsync("/staging/own", "own".getBytes(UTF_8), CreateOptions.EXCLUSIVE));
+    world.runFor(LAG.multipliedBy(6));
+    renamePath("/staging/own", "/output");
+    bucket.putObject("staging/own", "second job");
+
+    assertConvergesTo(
+        Map.of("output", "own", "staging/own", "second job", "staging/day/part", "first"));
+  }
+
+  /** The store answers as in {@link #fileOfAMergedDirectorySurvivesAnEarlyDeleteOfItsOldKey}. */
+  @Test
+  void objectThatWasDeletedBeforeTheRenameDoesNotFollowIt() {
+    setLag(LAG);
+    bucket.deleteObject("staging/day/part");
+    renamePath("/staging", "/output");
+
+    assertConvergesTo(Map.of());
+  }
+
+  @Test
+  @KnownIssue(id = "K3", failure = CONTENTS)
+  void fileOfAMergedDirectorySurvivesAnEarlyDeleteOfItsOldKey() {
+    renamePath("/staging", "/output");
+    bucket.deleteObject("staging/day/part");
+
+    assertConvergesTo(Map.of("output/day/part", "first"));
+  }
+
+  @Test
+  @KnownIssue(id = "K3", failure = CONTENTS)
+  void versionThatNoRequestShowsSurvivesAnOverwriteOfItsOldKey() {
+    setLag(LAG);
+    bucket.putObject("staging/day/part", "second job");
+    renamePath("/staging", "/output");
+    bucket.putObject("staging/day/part", "third job");
+
+    assertConvergesTo(Map.of("output/day/part", "second job", "staging/day/part", "third job"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/staging", "/staging/day/part"})
+  void fallbackCopyIsDeletedAfterARenameBack(String path) {
+    renamePath(path, "/output");
+    renamePath("/output", path);
+    world.runFor(LAG.multipliedBy(2));
+    bucket.putObject("staging/day/part", "second job");
+
+    assertConvergesTo(Map.of("staging/day/part", "second job"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/staging", "/staging/day/part"})
+  void openFileOutlastsTheEarlyDeleteOfItsObject(String path) {
+    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+    long startNanos = world.nanoTime();
+    world.await(client.deleteAsync(path, DeleteMode.RECURSIVE));
+    assertThat(bucket.getContents()).doesNotContainKey("staging/day/part");
+    world.runFor(LAG.minusNanos(world.nanoTime() - startNanos));
+
+    assertThat(readFile(file)).isEqualTo("first");
+    assertConvergesTo(Map.of());
+  }
+}
