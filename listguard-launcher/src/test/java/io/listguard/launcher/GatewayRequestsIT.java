@@ -607,6 +607,22 @@ class GatewayRequestsIT {
   }
 
   @Test
+  @KnownIssue(id = "clients-b 6", failure = "keys after the complete page")
+  void loopUntilAnEmptyPageListsARenamedFileOnce() {
+    putText("complete/a", "");
+    assertThat(listKeys("complete/")).containsExactly("complete/a");
+    renameKey("complete/a", "complete/b");
+    try {
+      var page =
+          s3.listObjectsV2(
+              list -> list.bucket(bucket).prefix("complete/").startAfter("complete/a"));
+      assertThat(page.contents()).as("keys after the complete page").isEmpty();
+    } catch (S3Exception e) {
+      assertThat(e.awsErrorDetails().errorCode()).isEqualTo("InvalidRequest");
+    }
+  }
+
+  @Test
   void streamSurvivesTheRemovalOfItsEmptiedParent() throws IOException {
     putText("stream/a/sibling", "");
     try (var stream = fixture.client().create("/stream/a/file", CreateOptions.EXCLUSIVE)) {
