@@ -7,3 +7,4 @@
   The other two are the refusals of entry 362.
 - **Read, and neither reproduced nor changed.** `WriteCommand` can match another thread's `CREATE TABLE AS SELECT` of a table with the same name. A watch on a cut-off node
   can delay `waitForPath` by 10 s. A vectored read keeps writing to its buffer after `close()`, until its own future completes.
+  Entries 547 and 548 fix the last two. `WriteCommand` now compares whole locations, which has no test of its own.

@@ -12,4 +12,4 @@
 
 **What remains.** An adopted object's KMS context, and lock settings that the node may not read. In both cases HEAD answers as for an object without them (entry 161).
 Refusing every such copy would keep all KMS objects at their old keys. Asking for the lock with its own request, which would be refused, was not built.
-`CopyAttributesTest.adoptedObjectKeepsItsEncryptionContext` is expected to fail.
+Entry 541 fixes both.

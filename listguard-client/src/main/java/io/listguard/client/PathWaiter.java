@@ -8,7 +8,6 @@ import io.listguard.client.transport.RetryPolicy;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcLimits;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Request;
 import java.time.Duration;
@@ -23,6 +22,12 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PathWaiter {
   private static final Duration MAX_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE / 2);
+
+  /**
+   * A node that is cut off never answers a watch. The next lookup, with its hedge, ends within 5 s.
+   */
+  private static final Duration WATCH_TIMEOUT = Duration.ofMillis(3500);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final Set<ErrorCode> TRANSIENT_CODES =
       Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.STORE_UNAVAILABLE);
@@ -74,7 +79,7 @@ final class PathWaiter {
 
   /** Returns whether to watch again. At the deadline, the request fails as unavailable. */
   private CompletableFuture<Boolean> sendWatch(NamespacePath path) {
-    long timeoutNanos = Math.min(getRemainingNanos(), 2 * RpcLimits.MAX_WATCH_DURATION.toNanos());
+    long timeoutNanos = Math.min(getRemainingNanos(), WATCH_TIMEOUT.toNanos());
     if (timeoutNanos <= 0 || cancelled) {
       return completedFuture(false);
     }

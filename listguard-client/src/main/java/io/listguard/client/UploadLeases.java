@@ -65,7 +65,7 @@ final class UploadLeases {
       CompletableFuture<?> upload) {
     return grantedLease.thenApply(
         lease -> {
-          scheduleRenewal(lease, upload.copy());
+          scheduleRenewal(lease, upload.copy(), getRenewalInterval(lease));
           return lease.getKeyPrefix() + StagingKeySuffix.createSuffix(scheduler.getRandom(), path);
         });
   }
@@ -90,34 +90,37 @@ final class UploadLeases {
   }
 
   /** Renews until {@code upload} is done, and cancels that future if the lease was revoked. */
-  private void scheduleRenewal(UploadLease lease, CompletableFuture<?> upload) {
-    Scheduler.Timer timer =
-        scheduler.scheduleTimeout(
-            getRenewalInterval(lease),
-            () -> {
-              if (!sender.isClosed()) {
-                scheduleRenewal(lease, upload);
-                Futures.addCallback(
-                    requestLease(lease.getLeaseId()),
-                    unused -> {},
-                    failure -> {
-                      if (failure instanceof RequestException e
-                          && e.getCode() == ErrorCode.LEASE_EXPIRED) {
-                        upload.cancel(false);
-                      } else {
-                        LOG.warn("Cannot renew lease {}", lease.getLeaseId(), failure);
-                      }
-                    });
-              }
-            });
+  private void scheduleRenewal(UploadLease lease, CompletableFuture<?> upload, Duration delay) {
+    Scheduler.Timer timer = scheduler.scheduleTimeout(delay, () -> renewLease(lease, upload));
     Futures.addCallback(upload, unused -> timer.cancel(), unused -> timer.cancel());
+  }
+
+  /**
+   * A shared lease may have only a third left at its first renewal, so a failed one is retried
+   * soon.
+   */
+  private void renewLease(UploadLease lease, CompletableFuture<?> upload) {
+    if (sender.isClosed()) {
+      return;
+    }
+    Futures.addCallback(
+        requestLease(lease.getLeaseId()),
+        unused -> scheduleRenewal(lease, upload, getRenewalInterval(lease)),
+        failure -> {
+          if (failure instanceof RequestException e && e.getCode() == ErrorCode.LEASE_EXPIRED) {
+            upload.cancel(false);
+          } else {
+            LOG.warn("Cannot renew lease {}", lease.getLeaseId(), failure);
+            scheduleRenewal(lease, upload, getRenewalInterval(lease).dividedBy(10));
+          }
+        });
   }
 
   private CompletableFuture<UploadLease> requestLease(long leaseId) {
     var request = UploadLeaseRequest.newBuilder().setLeaseId(leaseId);
     return sender
         .send(Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setUploadLease(request)))
-        .thenCompose(reply -> storeVerifier.verifyStore(reply.message()))
+        .thenCompose(reply -> storeVerifier.verifyStore(reply.message(), sender))
         .thenApply(response -> response.getOverlay().getUploadLease());
   }
 

@@ -3,6 +3,7 @@ package io.listguard.client;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.listguard.common.Futures;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcException;
@@ -23,8 +24,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Three nodes on simulated time that hold one directory and count the files created in it. */
@@ -43,6 +46,11 @@ final class FakeIndex implements RpcTransport {
 
   final SimulatedScheduler scheduler;
   IntFunction<Fault> faultOfNode = node -> Fault.NONE;
+
+  /** Decides a request that the model does not cover. The future may never complete. */
+  Function<Request, Optional<CompletableFuture<Response>>> replyOverride =
+      request -> Optional.empty();
+
   FileEntry file = FileEntry.getDefaultInstance();
   Endpoints endpoints = Endpoints.getDefaultInstance();
   long directoryId = 1;
@@ -96,7 +104,13 @@ final class FakeIndex implements RpcTransport {
     var reply = new CompletableFuture<Response>();
     scheduler.schedule(
         timeout, () -> reply.completeExceptionally(RpcException.unanswered("timeout")));
-    Runnable answer = () -> reply.complete(execute(request));
+    Runnable answer =
+        () ->
+            Futures.forward(
+                replyOverride
+                    .apply(request)
+                    .orElseGet(() -> CompletableFuture.completedFuture(execute(request))),
+                reply);
     switch (faultOfNode.apply(node)) {
       case NONE -> scheduler.schedule(Duration.ofMillis(1), answer);
       case DELAYED ->
@@ -159,7 +173,7 @@ final class FakeIndex implements RpcTransport {
     return Response.getDefaultInstance();
   }
 
-  private static Response createFailure(ErrorCode code, boolean logged) {
+  static Response createFailure(ErrorCode code, boolean logged) {
     return Response.newBuilder()
         .setFailure(Failure.newBuilder().setCode(code).setLogged(logged))
         .build();

@@ -1,17 +1,23 @@
 package io.listguard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.listguard.client.FakeIndex.Fault;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -163,6 +169,90 @@ class RetryTest {
     Upload upload = startUpload();
     index.scheduler.runFor(Duration.ofHours(1));
     assertThat(awaitFailure(upload.commit())).isEmpty();
+  }
+
+  @Test
+  void waitEndsWithinFiveSecondsIfItsWatchIsNeverAnswered() {
+    var created = new AtomicBoolean();
+    index.replyOverride =
+        request -> {
+          if (request.hasWatchPath()) {
+            created.set(true);
+            return Optional.of(new CompletableFuture<>());
+          }
+          return created.get()
+              ? Optional.empty()
+              : Optional.of(
+                  completedFuture(
+                      FakeIndex.createFailure(ErrorCode.NOT_FOUND, /* logged= */ false)));
+        };
+
+    assertThat(
+            awaitFailure(
+                client.waitForPathAsync("/file", Duration.ofHours(1)), Duration.ofSeconds(5)))
+        .isEmpty();
+  }
+
+  @Test
+  void renewalThatAShortOutageFailsIsRetriedBeforeTheNextOne() {
+    Duration interval = Duration.ofMinutes(2);
+    var lease = Response.newBuilder();
+    lease
+        .getOverlayBuilder()
+        .getUploadLeaseBuilder()
+        .setLeaseId(1)
+        .setDurationMillis(3 * interval.toMillis());
+    var renewed = new AtomicBoolean();
+    index.replyOverride =
+        request -> {
+          renewed.compareAndSet(false, request.getOverlay().getUploadLease().getLeaseId() == 1);
+          return request.hasOverlay()
+              ? Optional.of(completedFuture(lease.build()))
+              : Optional.empty();
+        };
+    ObjectStore stalledStore =
+        Reflection.newProxy(
+            ObjectStore.class, (proxy, method, arguments) -> new CompletableFuture<>());
+    var unused =
+        index
+            .configureClient()
+            .store(stalledStore)
+            .build()
+            .putAsync("/directory/file", new byte[1], CreateOptions.OVERWRITE);
+
+    index.scheduler.runFor(interval.minusSeconds(1));
+    index.faultOfNode = node -> Fault.NO_QUORUM;
+    index.scheduler.runFor(Duration.ofSeconds(20));
+    index.faultOfNode = node -> Fault.NONE;
+    index.scheduler.runFor(interval.dividedBy(2));
+
+    assertThat(renewed).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "REQUEST_LOST"})
+  void thousandsOfWritersEndWithBoundedRetries(Fault fault) {
+    int writerCount = 6000;
+    index.faultOfNode = node -> fault;
+    CompletableFuture<?>[] puts =
+        IntStream.range(0, writerCount)
+            .mapToObj(
+                writer ->
+                    client.putAsync(
+                        "/job/" + writer + "/file",
+                        new byte[0],
+                        CreateOptions.OVERWRITE.withParents()))
+            .toArray(CompletableFuture<?>[]::new);
+
+    assertThat(awaitFailure(CompletableFuture.allOf(puts).exceptionally(failure -> null)))
+        .isEmpty();
+    int attemptCount = index.attemptCount;
+    assertThat(attemptCount).isLessThan(25 * writerCount);
+    index.scheduler.runFor(Duration.ofMinutes(1));
+    assertThat(index.attemptCount).isEqualTo(attemptCount);
+
+    index.faultOfNode = node -> Fault.NONE;
+    assertThat(awaitFailure(putFile())).isEmpty();
   }
 
   private Upload startUpload() {

@@ -38,6 +38,13 @@ public final class CommitterDefaults {
     }
   }
 
+  /** Covers such a session before its first query. Spark SQL probes each table for this name. */
+  static void configureSparkSessionAtLookup(String path) {
+    if (HAS_SPARK_SQL && path.endsWith("/_spark_metadata")) {
+      SessionDefaults.configureResolvingSession();
+    }
+  }
+
   /** A default resource would override the site files that were registered before it. */
   static void registerFactory() {
     if (new Configuration().get(FACTORY_KEY) == null) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import org.apache.hadoop.fs.CanUnbuffer;
 import org.apache.hadoop.fs.FSInputStream;
@@ -17,6 +18,7 @@ import org.apache.hadoop.fs.StreamCapabilities;
 final class HadoopInputStream extends FSInputStream implements CanUnbuffer, StreamCapabilities {
   private final ListGuardInputStream input;
   private final FileSystem.Statistics statistics;
+  private final AtomicBoolean closed = new AtomicBoolean();
 
   private interface Read {
     int readBytes() throws IOException;
@@ -75,7 +77,8 @@ final class HadoopInputStream extends FSInputStream implements CanUnbuffer, Stre
   public void readVectored(List<? extends FileRange> ranges, IntFunction<ByteBuffer> allocate)
       throws IOException {
     input.checkOpen();
-    statistics.incrementBytesRead(VectoredReads.startReads(input.getFile(), ranges, allocate));
+    statistics.incrementBytesRead(
+        VectoredReads.startReads(input.getFile(), ranges, allocate, closed));
   }
 
   private int runRead(Read read) throws IOException {
@@ -107,6 +110,9 @@ final class HadoopInputStream extends FSInputStream implements CanUnbuffer, Stre
 
   @Override
   public synchronized void close() throws IOException {
+    synchronized (closed) {
+      closed.set(true);
+    }
     input.close();
   }
 }

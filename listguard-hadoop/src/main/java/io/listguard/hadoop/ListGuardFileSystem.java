@@ -50,6 +50,7 @@ public class ListGuardFileSystem extends FileSystem {
   public static final String SCHEME = "listguard";
 
   private static final long DEFAULT_BLOCK_SIZE = 128 << 20;
+  private static final int MAX_RENAME_ATTEMPTS = 1000;
 
   static {
     // Hadoop loads this class at a process's first use of any file system, before any committer.
@@ -123,6 +124,7 @@ public class ListGuardFileSystem extends FileSystem {
   public FileStatus getFileStatus(Path path) throws IOException {
     statistics.incrementReadOps(1);
     String target = toClientPath(path);
+    CommitterDefaults.configureSparkSessionAtLookup(target);
     FileInfo info =
         HadoopErrors.awaitIfFound(client.lookupAsync(target), target)
             .orElseThrow(() -> new FileNotFoundException("No such file or directory: " + path));
@@ -248,7 +250,7 @@ public class ListGuardFileSystem extends FileSystem {
     String child =
         (destination.equals("/") ? "" : destination) + source.substring(source.lastIndexOf('/'));
     // Repeats if a destination that existed at one request is absent at the next.
-    while (true) {
+    for (int attempt = 0; attempt < MAX_RENAME_ATTEMPTS; attempt++) {
       RenameResult result =
           destination.equals("/")
               ? RenameResult.DESTINATION_EXISTS
@@ -265,6 +267,9 @@ public class ListGuardFileSystem extends FileSystem {
         }
       }
     }
+    throw new IOException(
+        "Did not rename %s: %s appeared and disappeared in each of %d attempts"
+            .formatted(source, destination, MAX_RENAME_ATTEMPTS));
   }
 
   @Override

@@ -5,8 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.listguard.client.FileInfo;
 import io.listguard.client.OpenFile;
 import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import org.apache.hadoop.fs.FileRange;
 
@@ -14,9 +17,15 @@ import org.apache.hadoop.fs.FileRange;
 final class VectoredReads {
   private VectoredReads() {}
 
-  /** Sets the future of every range and returns the total byte count. */
+  /**
+   * Sets the future of every range and returns the total byte count. No buffer changes once {@code
+   * closed} is set under its own monitor, because the caller may then return it to a pool.
+   */
   static long startReads(
-      OpenFile file, List<? extends FileRange> ranges, IntFunction<ByteBuffer> allocate)
+      OpenFile file,
+      List<? extends FileRange> ranges,
+      IntFunction<ByteBuffer> allocate,
+      AtomicBoolean closed)
       throws EOFException {
     long byteCount = 0;
     for (FileRange range : ranges) {
@@ -26,7 +35,20 @@ final class VectoredReads {
     for (FileRange range : ranges) {
       // A pool may return a larger buffer.
       ByteBuffer buffer = allocate.apply(range.getLength()).clear().limit(range.getLength());
-      range.setData(file.read(range.getOffset(), buffer).thenApply(unused -> buffer.flip()));
+      ByteBuffer received = ByteBuffer.allocate(range.getLength());
+      range.setData(
+          file.read(range.getOffset(), received)
+              .thenApply(
+                  unused -> {
+                    synchronized (closed) {
+                      if (closed.get()) {
+                        throw new CompletionException(
+                            new IOException(
+                                "The stream of " + file.getInfo().path() + " is closed"));
+                      }
+                      return buffer.put(received.flip()).flip();
+                    }
+                  }));
     }
     return byteCount;
   }

@@ -105,7 +105,7 @@ class AtomicCommitterIT {
   void retryReplacesAnAttemptThatCommittedWithoutReportingSuccess() throws IOException {
     writeFiles(0, 0, "day=1/part-0", "day=2/lost").commitTask();
     writeFiles(1, 0, "day=2/part-1").commitTask();
-    writeFiles(0, 1, "day=1/part-0", "day=3/lost").commitTask();
+    writeFiles(0, 1, "day=1/part-0", "day=3/hour=0/lost").commitTask();
     Attempt paused = writeFiles(0, 3, "day=1/paused");
 
     writeFiles(0, 2, "day=1/part-0", "day=4/retried").commitTask().commitTask();
@@ -114,6 +114,9 @@ class AtomicCommitterIT {
     driver.commitJob();
     assertThat(listFiles(parent + "/table"))
         .containsExactly("_SUCCESS", "day=1/part-0", "day=2/part-1", "day=4/retried");
+    assertThat(fileSystem.exists(new Path(table, "day=3")))
+        .as("a directory of a replaced attempt")
+        .isFalse();
   }
 
   @Test

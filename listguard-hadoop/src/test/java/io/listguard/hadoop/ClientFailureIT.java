@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileRange;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +104,22 @@ class ClientFailureIT {
   }
 
   @Test
+  void vectoredReadChangesNoBufferAfterClose() throws IOException {
+    directClient.put(file, new byte[] {1}, OVERWRITE);
+    ByteBuffer buffer = ByteBuffer.allocate(1);
+    FileRange range = FileRange.createFileRange(0, 1);
+    try (var input =
+        new HadoopInputStream(client.open(file), new FileSystem.Statistics("listguard"))) {
+      input.readVectored(List.of(range), length -> buffer);
+    }
+
+    storeResumed.complete(null);
+
+    assertThat(catchThrowable(range.getData()::join)).hasCauseInstanceOf(IOException.class);
+    assertThat(buffer.array()).containsExactly(0);
+  }
+
+  @Test
   void streamOfOnePartIsUploadedAgainAfterItsLeaseExpired() throws IOException {
     writeWithExpiredLease(new byte[] {1});
   }
@@ -127,6 +144,22 @@ class ClientFailureIT {
                         new ObjectStoreException(Kind.NOT_FOUND, "404")));
 
     try (var other = createClientWithOtherEndpoint(otherStore, Duration.ofMillis(100))) {
+      assertThrows(NotAppliedException.class, () -> other.put(file, new byte[1], OVERWRITE));
+    }
+
+    assertThat(directClient.exists(file)).isFalse();
+  }
+
+  @Test
+  void clientOfACopyOfTheBucketCommitsNothing() throws IOException {
+    ObjectStore copy =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                CompletableFuture.completedFuture(
+                    method.getName().equals("putObject") ? "etag" : null));
+
+    try (var other = createClientWithOtherEndpoint(copy, Duration.ofMillis(100))) {
       assertThrows(NotAppliedException.class, () -> other.put(file, new byte[1], OVERWRITE));
     }
 

@@ -3,6 +3,7 @@ package io.listguard.hadoop;
 import static io.listguard.hadoop.CommitterJob.listFiles;
 import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.ErrorCode;
@@ -17,6 +18,8 @@ import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -53,6 +56,29 @@ class ConcurrentChangeIT {
     try (var publisher = new InterceptedFileSystem()) {
       publisher.initialize(SharedCluster.getUri(), SharedCluster.createConfiguration());
       assertThat(publisher.rename(new Path(parent, "new"), new Path(parent, "current"))).isTrue();
+    }
+  }
+
+  @Test
+  void renameEndsIfLookupsNeverFindTheDestinationThatRefusesIt() throws IOException {
+    var requestCount = new AtomicInteger();
+    InterceptedFileSystem.interceptor =
+        (request, send) -> {
+          if (requestCount.incrementAndGet() > 10_000) {
+            return InterceptedFileSystem.createFailure(ErrorCode.PERMISSION_DENIED);
+          }
+          return request.hasMutation() || request.hasLookup()
+              ? InterceptedFileSystem.createFailure(
+                  request.hasMutation() ? ErrorCode.ALREADY_EXISTS : ErrorCode.NOT_FOUND)
+              : send.get();
+        };
+    fileSystem.mkdirs(new Path(parent, "new"));
+
+    try (var publisher = new InterceptedFileSystem()) {
+      publisher.initialize(SharedCluster.getUri(), SharedCluster.createConfiguration());
+      assertThatIOException()
+          .isThrownBy(() -> publisher.rename(new Path(parent, "new"), new Path(parent, "current")))
+          .withMessageContaining("appeared and disappeared");
     }
   }
 
@@ -150,6 +176,40 @@ class ConcurrentChangeIT {
             "part-0",
             "part-1",
             "part-2");
+  }
+
+  @Test
+  void stockCommitterThatStagesElsewherePublishesToAnAbsentOutput() throws IOException {
+    TaskAttemptContext context = createStockJob().createContext(0);
+    Path directory = fileSystem.makeQualified(new Path(parent));
+    touch(fileSystem, new Path(directory, "staging/task/part-0"));
+    var committer =
+        new FileOutputCommitter(new Path(directory, "output"), context) {
+          @Override
+          public Path getJobAttemptPath(JobContext unused) {
+            return new Path(directory, "staging");
+          }
+        };
+
+    committer.commitJob(context);
+
+    assertThat(listFiles(parent + "/output")).containsExactly("_SUCCESS", "part-0");
+  }
+
+  @Test
+  void repeatedStockCommitPublishesTheFilesThatTheFailedOneCollected() throws IOException {
+    CommitterJob job = createStockJob().setupJob().runTask(0, "part-0").runTask(1, "part-1");
+    InterceptedFileSystem.interceptor =
+        (request, send) ->
+            request.hasMutation() && request.toString().contains("part-1")
+                ? InterceptedFileSystem.createFailure(ErrorCode.UNAVAILABLE)
+                : send.get();
+    assertThatIOException().isThrownBy(job::commitJob);
+    InterceptedFileSystem.interceptor = InterceptedFileSystem.NO_FAULTS;
+
+    job.commitJob();
+
+    assertThat(listFiles(parent)).containsExactly("_SUCCESS", "part-0", "part-1");
   }
 
   private CommitterJob createStockJob() {

@@ -1,5 +1,9 @@
 package io.listguard.hadoop;
 
+import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import java.lang.reflect.Constructor;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -8,6 +12,9 @@ import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import scala.Option;
+import scala.collection.immutable.Map$;
 
 /**
  * A Spark program that runs pairs of writes. The job "slow" starts first and commits last. For each
@@ -36,6 +43,9 @@ public final class ConcurrentSparkJobs {
       var program = new ConcurrentSparkJobs(spark, arguments[0], arguments[1]);
       program.writePaths();
       program.writeTables();
+      program.overwriteTables();
+      program.overwriteWithStockCommitter();
+      program.runKnownIssues();
     } finally {
       spark.stop();
     }
@@ -76,6 +86,12 @@ public final class ConcurrentSparkJobs {
     table = "failed_path_overwrite";
     save("old", "0", "errorifexists");
     runAlone(() -> save("failing", "0", "overwrite"));
+    runAlone(
+        () ->
+            createOverwrite(createSessionWithoutExtensions().sql(select("failing", "0")))
+                .format("json")
+                .option(CommitterDefaults.FACTORY_KEY, AtomicCommitterFactory.class.getName())
+                .save(getPath()));
   }
 
   private void writeTables() {
@@ -134,11 +150,123 @@ public final class ConcurrentSparkJobs {
 
     createTable("failed_insert_overwrite");
     runAlone(() -> insert("OVERWRITE %s", "failing", "0"));
+  }
 
+  private void overwriteTables() {
     createTable("failed_table_overwrite");
-    new FutureTask<>(() -> createWriter("failing", "0", "overwrite").saveAsTable(table), null)
+    runAlone(() -> createWriter("failing", "0", "overwrite").saveAsTable(table));
+    // These fail before a committer exists: in the analysis, and in a shuffle stage.
+    runAlone(() -> createWriter("new", "1", "overwrite").partitionBy("absent").saveAsTable(table));
+    runAlone(
+        () -> createOverwrite(spark.sql(select("failing", "0")).distinct()).saveAsTable(table));
+    runAlone(
+        () ->
+            createOverwrite(createSessionWithoutExtensions().sql(select("failing", "0")))
+                .saveAsTable(table));
+    runAlone(
+        () ->
+            spark.sql("CREATE TABLE IF NOT EXISTS " + table + " USING json " + select("new", "1")));
+    runAlone(() -> insert("INTO %s", "new", "1"));
+
+    createTable("dynamic_table_overwrite");
+    runAlone(
+        () ->
+            createWriter("new", "1", "overwrite")
+                .option("partitionOverwriteMode", "dynamic")
+                .saveAsTable(table));
+    runAlone(
+        () ->
+            createWriter("stock", "2", "overwrite")
+                .option("partitionOverwriteMode", "dynamic")
+                .option("mapreduce.fileoutputcommitter.algorithm.version", "1")
+                .saveAsTable(table));
+
+    createTable("old_table_overwrite");
+    runPair(
+        () -> createWriter("slow", "1", "overwrite").saveAsTable(table),
+        () -> createWriter("fast", "2", "overwrite").saveAsTable(table));
+    runAlone(
+        () -> createOverwrite(spark.sql(select("json", "3"))).format("json").saveAsTable(table));
+    runAlone(
+        () ->
+            createWriter("moved", "4", "overwrite")
+                .option("path", getPath() + "2")
+                .saveAsTable(table));
+    // The location of the replaced managed table is empty again.
+    runAlone(() -> createWriter("managed", "5", "overwrite").saveAsTable(table));
+  }
+
+  private void overwriteWithStockCommitter() {
+    table = "stock_overwrite";
+    save("old", "0,1", "errorifexists");
+    runAlone(() -> saveWithStockCommitter("failing", "1", 1));
+    // A committed task of a killed job.
+    createWriter("killed", "9", "append").save(getPath() + "/_temporary/0/task_1_0001_m_000009");
+    runAlone(() -> saveWithStockCommitter("first", "1,2", 1));
+    runAlone(() -> saveWithStockCommitter("second", "2,3", 2));
+
+    createTable("custom_location");
+    spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_1'".formatted(table, getPath()));
+    insert("INTO %s", "old", "1");
+    runAlone(() -> insert("OVERWRITE %s", "failing", "1"));
+    runAlone(() -> insert("OVERWRITE %s", "new", "1,2"));
+  }
+
+  private void runKnownIssues() {
+    table = "ignore_beside_killed_job";
+    runPair(
+        () -> save("slow", "1", "ignore"),
+        () -> createWriter("killed", "1", "append").save(getPath() + "/_temporary-killed"));
+
+    createTable("failed_stock_table_overwrite");
+    new FutureTask<>(
+            () ->
+                createWriter("failing", "0", "overwrite")
+                    .option("mapreduce.fileoutputcommitter.algorithm.version", 2)
+                    .saveAsTable(table),
+            null)
         .run();
     System.out.println(table + " exists=" + spark.catalog().tableExists(table));
+
+    table = "failed_version_2_overwrite";
+    save("old", "0", "errorifexists");
+    new FutureTask<>(() -> saveWithStockCommitter("failing", "0", 2), null).run();
+    System.out.println(
+        table
+            + " rows="
+            + spark.read().schema("job STRING").format(format).load(getPath()).count());
+  }
+
+  private void saveWithStockCommitter(String job, String days, int version) {
+    createWriter(job, days, "overwrite")
+        .option("mapreduce.fileoutputcommitter.algorithm.version", version)
+        .save(getPath());
+  }
+
+  private DataFrameWriter<Row> createOverwrite(Dataset<Row> rows) {
+    return rows.write().format(format).mode("overwrite");
+  }
+
+  /** Uses the constructor that PySpark 3.5 does, with the catalog of {@link #spark}. */
+  private SparkSession createSessionWithoutExtensions() {
+    try {
+      Constructor<?> constructor =
+          Arrays.stream(spark.getClass().getDeclaredConstructors())
+              .max(Comparator.comparingInt(Constructor::getParameterCount))
+              .orElseThrow();
+      Object[] arguments = {
+        spark.sparkContext(),
+        Option.apply(spark.sharedState()),
+        Option.empty(),
+        new SparkSessionExtensions(),
+        Map$.MODULE$.empty(),
+        Map$.MODULE$.empty()
+      };
+      return (SparkSession)
+          constructor.newInstance(Arrays.copyOf(arguments, constructor.getParameterCount()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
   }
 
   /** Returns a query with one row for each of {@code days}, or one row without a day. */
@@ -204,7 +332,7 @@ public final class ConcurrentSparkJobs {
     Dataset<Row> rows =
         spark.catalog().tableExists(table)
             ? spark.table(table)
-            : spark.read().format(format).load(getPath());
+            : spark.read().schema("job STRING, day INT").format(format).load(getPath());
     return rows.collectAsList().stream()
         .map(row -> row.mkString("/"))
         .sorted()

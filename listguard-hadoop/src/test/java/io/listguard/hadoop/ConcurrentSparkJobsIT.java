@@ -20,9 +20,23 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "K2", failure = "failed_table_overwrite exists=false")
-  void failedSaveAsTableKeepsTheOldTable() throws Exception {
-    assertThat(getSpark3Outcomes()).endsWith("failed_table_overwrite exists=true");
+  @KnownIssue(id = "P71", failure = "ignore_beside_killed_job failed")
+  void ignoreSucceedsBesideTheStagingDirectoryOfAnotherJob() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("ignore_beside_killed_job succeeded slow/1");
+  }
+
+  @Test
+  @Tag("external-clients")
+  @KnownIssue(id = "K13", failure = "failed_version_2_overwrite rows=0")
+  void failedOverwriteWithVersion2KeepsTheOldFiles() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("failed_version_2_overwrite rows=1");
+  }
+
+  @Test
+  @Tag("external-clients")
+  @KnownIssue(id = "K2", failure = "failed_stock_table_overwrite exists=false")
+  void failedSaveAsTableOfAnotherCommitterKeepsTheOldTable() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("failed_stock_table_overwrite exists=true");
   }
 
   @Test
@@ -46,9 +60,9 @@ class ConcurrentSparkJobsIT {
         "parquet");
   }
 
-  /** The last outcome has its own test. */
+  /** The last three outcomes have their own tests. */
   private static void checkOutcomes(List<String> outcomes) {
-    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 1)) + "\n")
+    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 3)) + "\n")
         .isEqualTo(
             """
             new_path_overwrite succeeded slow/1 slow/2
@@ -59,6 +73,7 @@ class ConcurrentSparkJobsIT {
             old_path_append succeeded fast/2 fast/3 slow/1 slow/2
             new_path_dynamic succeeded fast/3 slow/1 slow/2
             ignore_beside_failed_job succeeded slow/1
+            failed_path_overwrite failed old/0
             failed_path_overwrite failed old/0
             new_static_partition succeeded old/0 slow/1
             partition_if_not_exists succeeded fast/1 old/0
@@ -73,6 +88,23 @@ class ConcurrentSparkJobsIT {
             external_table failed fast/2
             replaced_table succeeded new/1
             failed_insert_overwrite failed old/0
+            failed_table_overwrite failed old/0
+            failed_table_overwrite failed old/0
+            failed_table_overwrite failed old/0
+            failed_table_overwrite failed old/0
+            failed_table_overwrite succeeded old/0
+            failed_table_overwrite succeeded new/1 old/0
+            dynamic_table_overwrite succeeded new/1
+            dynamic_table_overwrite succeeded stock/2
+            old_table_overwrite succeeded slow/1
+            old_table_overwrite succeeded json/3
+            old_table_overwrite succeeded moved/4
+            old_table_overwrite succeeded managed/5
+            stock_overwrite failed old/0 old/1
+            stock_overwrite succeeded first/1 first/2
+            stock_overwrite succeeded second/2 second/3
+            custom_location failed old/0 old/1
+            custom_location succeeded new/1 new/2
             """);
   }
 }

@@ -84,6 +84,12 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the ACL by {@link ObjectMetadata#GRANT_NAMES}, or nothing if it is the default one. */
   CompletableFuture<Map<String, String>> readGrants(String key);
 
+  /**
+   * Fails with {@code REJECTED} if an earlier {@link #headObject} may have omitted the object's
+   * retention or legal hold, as it does for a caller that may not read them.
+   */
+  CompletableFuture<Void> checkLockAccess(String key);
+
   /** Returns one page in UTF-8 byte order. A page is not a snapshot: each key lags separately. */
   CompletableFuture<ListPage> listObjects(ListRequest request);
 

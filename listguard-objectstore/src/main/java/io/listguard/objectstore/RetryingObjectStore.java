@@ -71,6 +71,11 @@ public final class RetryingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> checkLockAccess(String key) {
+    return retryRequest(() -> store.checkLockAccess(key));
+  }
+
+  @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
     return retryRequest(() -> DotNameListing.listObjects(store, request));
   }

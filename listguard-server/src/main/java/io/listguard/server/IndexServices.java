@@ -22,7 +22,6 @@ import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
-import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.reconciler.Reconciler;
 import io.listguard.server.reconciler.ReconcilerListener;
 import io.listguard.server.rpc.AdmissionControl;
@@ -50,6 +49,7 @@ public final class IndexServices implements AutoCloseable {
 
   private final long incarnation;
   private final Map<String, String> storeSettings;
+  private final ObjectStore store;
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
@@ -70,6 +70,7 @@ public final class IndexServices implements AutoCloseable {
       ObjectStore store,
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
+    this.store = store;
     storeSettings = settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT));
     TransactionConfig transactionConfig = createTransactionConfig(settings, nodeIds);
     transactions = new TransactionService(scheduler, transactionConfig, peers);
@@ -156,7 +157,7 @@ public final class IndexServices implements AutoCloseable {
         new BucketValidator(
             storeSettings.getOrDefault(S3Config.BUCKET.key(), ""),
             storeSettings.getOrDefault(S3Config.ENDPOINT.key(), ""),
-            OwnershipObjects.formatKey(incarnation),
+            store,
             filters.apply(this::dispatchRequest)));
   }
 

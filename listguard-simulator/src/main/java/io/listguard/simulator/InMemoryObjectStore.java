@@ -295,6 +295,11 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> checkLockAccess(String key) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
     return send(S3Operation.LIST, request.prefix(), null, () -> bucket.listObjects(request));
   }

@@ -17,5 +17,9 @@ public enum Quirk {
   /** MinIO: a listing gets 400 if its prefix or start key has the component "." or "..". */
   REJECTED_DOT_COMPONENTS,
   /** SeaweedFS: a page is sorted name by name, which puts {@code a/b} before {@code a-}. */
-  DIRECTORY_ORDER
+  DIRECTORY_ORDER,
+  /**
+   * Amazon S3 itself, by its documentation: a multipart object has the date of its upload's start.
+   */
+  UPLOAD_START_DATE
 }

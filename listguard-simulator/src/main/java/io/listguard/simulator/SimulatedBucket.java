@@ -162,7 +162,13 @@ final class SimulatedBucket implements S3Backend {
 
   private CompletableFuture<ShardResponse> publishObject(
       KeyWrite.Builder write, StoredObject.Builder object) {
-    return applyWrite(write.setObject(object.setLastModifiedSeconds(getTime().getEpochSecond())));
+    long ageMillis =
+        write.hasStartMillis() && hasQuirk(Quirk.UPLOAD_START_DATE)
+            ? scheduler.currentTimeMillis() - write.getStartMillis()
+            : 0;
+    return applyWrite(
+        write.setObject(
+            object.setLastModifiedSeconds(getTime().minusMillis(ageMillis).getEpochSecond())));
   }
 
   private CompletableFuture<ShardResponse> applyWrite(KeyWrite.Builder write) {

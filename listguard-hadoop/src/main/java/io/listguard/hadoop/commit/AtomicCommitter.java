@@ -10,10 +10,13 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.hadoop.spark.SparkJobIds;
+import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Path;
@@ -260,9 +263,33 @@ public class AtomicCommitter extends FileOutputCommitter {
             e);
       }
     }
+    deleteEmptiedDirectories();
     if (isMarkingSuccess(context)) {
       String path = getStagedOutputPath() + "/" + SUCCEEDED_FILE_NAME;
       client.put(path, new byte[0], CreateOptions.OVERWRITE);
+    }
+  }
+
+  /** Deletes the directories that held only the files of replaced attempts. */
+  private void deleteEmptiedDirectories() throws IOException {
+    NavigableSet<String> directories = new TreeSet<>();
+    for (ListingEntry marker : client.list(jobMarker.source())) {
+      int indexStart = marker.name().lastIndexOf('-') + 1;
+      int commitIndex = Integer.parseInt(marker.name().substring(indexStart));
+      if (commitIndex > 0) {
+        String replacedName = marker.name().substring(0, indexStart) + (commitIndex - 1);
+        for (String file :
+            new TaskManifest(client, jobMarker.source() + "/" + replacedName).readPaths()) {
+          for (int end = file.lastIndexOf('/');
+              end > getStagedOutputPath().length();
+              end = file.lastIndexOf('/', end - 1)) {
+            directories.add(file.substring(0, end));
+          }
+        }
+      }
+    }
+    for (String directory : directories.descendingSet()) {
+      deleteIfEmpty(new Path(/* scheme= */ null, /* authority= */ null, directory));
     }
   }
 

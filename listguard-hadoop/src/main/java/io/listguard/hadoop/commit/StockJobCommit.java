@@ -26,13 +26,21 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
  * of committer, such as {@code saveAsTextFile}.
  *
  * <p>That committer lists its committed tasks with a filter of its own, and renames their files to
- * the output. The listing returns one directory with a marker instead. The rename of that marker
- * names the output, and publishes the files of all tasks there.
+ * the output. The listing returns one directory with a marker instead. The rename of that marker,
+ * or of its directory if the output is absent, names the output, and publishes the files of all
+ * tasks there.
  */
 public record StockJobCommit(ListGuardFileSystem fileSystem) {
   private static final String TASK_FILTER_CLASS =
       "org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter$CommittedTaskFilter";
   private static final String MARKER_SUFFIX = "/_listguard-job-commit";
+  private static final String MARKER_DIRECTORY_SUFFIX = "-listguard-job-commit";
+
+  /**
+   * Collects the tasks' files. It is a sibling of the tasks, so that no later commit omits it, and
+   * has a fixed name, so that a delayed batch of a failed commit moves files to the same directory.
+   */
+  private static final String MERGED_NAME = "_listguard-merged-tasks";
 
   /** The index's limit on the operations of one batch. */
   private static final int MAX_BATCH_SIZE = 250_000;
@@ -53,31 +61,40 @@ public record StockJobCommit(ListGuardFileSystem fileSystem) {
 
   /** Returns the status of a new directory that contains only the marker. */
   public FileStatus createMarkerDirectory(Path jobPath) throws IOException {
-    var directory = new Path(jobPath, PENDING_DIR_NAME + "/" + UUID.randomUUID());
+    var directory =
+        new Path(jobPath, PENDING_DIR_NAME + "/" + UUID.randomUUID() + MARKER_DIRECTORY_SUFFIX);
     String marker = fileSystem.toClientPath(directory) + MARKER_SUFFIX;
     fileSystem.getClient().put(marker, new byte[0], CreateOptions.EXCLUSIVE.withParents());
     return fileSystem.getFileStatus(directory);
   }
 
   public static boolean isMarker(String clientPath) {
-    return clientPath.endsWith(MARKER_SUFFIX);
+    return clientPath.endsWith(MARKER_SUFFIX) || clientPath.endsWith(MARKER_DIRECTORY_SUFFIX);
   }
 
-  /** The marker never reaches {@code markerDestination}. */
-  public void publishTasks(Path marker, Path markerDestination) throws IOException {
+  /** {@code source} is the marker or its directory, and never reaches {@code destination}. */
+  public void publishTasks(Path source, Path destination) throws IOException {
+    if (source.getName().endsWith(MARKER_DIRECTORY_SUFFIX)) {
+      mergeTasks(source, destination);
+    } else {
+      mergeTasks(source.getParent(), destination.getParent());
+    }
+  }
+
+  private void mergeTasks(Path markerDirectory, Path outputPath) throws IOException {
     ListGuardClient client = fileSystem.getClient();
-    String jobPath = fileSystem.toClientPath(marker.getParent().getParent().getParent());
-    String markerPath = fileSystem.toClientPath(marker);
-    String mergedPath = markerPath + "-output";
+    String jobPath = fileSystem.toClientPath(markerDirectory.getParent().getParent());
+    String markerPath = fileSystem.toClientPath(markerDirectory) + MARKER_SUFFIX;
+    String mergedPath = jobPath + "/" + MERGED_NAME;
     var merge = new TreeMerge(client, CommitRules.UPSERT);
-    client.createDirectory(mergedPath);
+    client.createDirectories(mergedPath);
     Deque<String> remainingPaths = new ArrayDeque<>();
     for (ListingEntry task : client.list(jobPath)) {
-      if (!task.name().equals(PENDING_DIR_NAME)) {
+      if (!task.name().equals(PENDING_DIR_NAME) && !task.name().equals(MERGED_NAME)) {
         remainingPaths.add(jobPath + "/" + task.name());
       }
     }
-    var output = new Move(mergedPath, fileSystem.toClientPath(markerDestination.getParent()));
+    var output = new Move(mergedPath, fileSystem.toClientPath(outputPath));
     try {
       while (!remainingPaths.isEmpty()) {
         client.apply(merge.planBatch(new Move(remainingPaths.element(), mergedPath)));
@@ -90,7 +107,7 @@ public record StockJobCommit(ListGuardFileSystem fileSystem) {
         throw e;
       }
       remainingPaths.addFirst(mergedPath);
-      mergeFileByFile(remainingPaths, markerDestination.getParent());
+      mergeFileByFile(remainingPaths, outputPath);
     }
   }
 

@@ -30,10 +30,15 @@ record TaskManifest(ListGuardClient client, String path) {
 
   /** Skips a missing file, because tasks may share a name that starts with an underscore. */
   void addDeletes(Batch batch) throws IOException {
-    List<String> files =
-        Splitter.on(SEPARATOR).omitEmptyStrings().splitToList(new String(client.get(path), UTF_8));
-    for (String file : HadoopErrors.awaitResult(Futures.filterAll(files, client::existsAsync))) {
+    for (String file :
+        HadoopErrors.awaitResult(Futures.filterAll(readPaths(), client::existsAsync))) {
       batch.delete(file, DeleteMode.FILE);
     }
+  }
+
+  List<String> readPaths() throws IOException {
+    return Splitter.on(SEPARATOR)
+        .omitEmptyStrings()
+        .splitToList(new String(client.get(path), UTF_8));
   }
 }

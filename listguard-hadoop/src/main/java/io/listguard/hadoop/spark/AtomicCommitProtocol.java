@@ -57,7 +57,10 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   @Override
   public OutputCommitter setupCommitter(TaskAttemptContext context) {
     if (!atomic) {
-      return super.setupCommitter(context);
+      OutputCommitter committer = super.setupCommitter(context);
+      return deletedPaths.isEmpty()
+          ? committer
+          : new DeferredDeleteCommitter(committer, new Path(outputPath), jobId, deletedPaths);
     }
     try {
       return new SparkSqlCommitter(
@@ -69,7 +72,9 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
-    return atomic ? deletedPaths.add(path) : super.deleteWithJob(fileSystem, path, recursive);
+    return isListGuardPath(outputPath)
+        ? deletedPaths.add(path)
+        : super.deleteWithJob(fileSystem, path, recursive);
   }
 
   @Override

@@ -9,6 +9,11 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.execution.datasources.DataSource;
+import org.apache.spark.sql.execution.datasources.FileFormat;
+import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2;
+import org.apache.spark.sql.internal.SessionState;
 
 /**
  * The protocol of a session that names none. It behaves as Spark's own for a write that chooses a
@@ -34,16 +39,36 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
     for (WriteCommand command : commands) {
       Configuration configuration =
           command.session().newHadoopConfWithOptions(command.plan().options());
-      // A format from another library may bring its own committer.
-      if (!command.plan().fileFormat().getClass().getName().startsWith("org.apache.spark.")
-          || namesCommitter(configuration)
-          || requestsParquetSummary(configuration)
-          || !DefaultCommitterFactory.canReplaceStockCommitter(output, configuration)
+      if (!supportsWrite(command.plan().fileFormat().getClass(), output, configuration)
           || command.hasCustomLocations()) {
         return false;
       }
     }
     return !commands.isEmpty();
+  }
+
+  /** Returns whether the write that creates {@code table} in {@code output} will be atomic. */
+  static boolean isAtomicCreation(SessionState session, CatalogTable table, Path output)
+      throws IOException {
+    Class<?> format = DataSource.lookupDataSource(table.provider().get(), session.conf());
+    String protocol = session.conf().fileCommitProtocolClass();
+    return (FileFormat.class.isAssignableFrom(format)
+            || FileDataSourceV2.class.isAssignableFrom(format))
+        && (protocol.equals(AtomicCommitProtocol.class.getName())
+            || (protocol.equals(DefaultCommitProtocol.class.getName())
+                && supportsWrite(
+                    format,
+                    output,
+                    session.newHadoopConfWithOptions(table.storage().properties()))));
+  }
+
+  private static boolean supportsWrite(Class<?> format, Path output, Configuration configuration)
+      throws IOException {
+    // A format from another library may bring its own committer.
+    return format.getName().startsWith("org.apache.spark.")
+        && !namesCommitter(configuration)
+        && !requestsParquetSummary(configuration)
+        && DefaultCommitterFactory.canReplaceStockCommitter(output, configuration);
   }
 
   private static boolean namesCommitter(Configuration configuration) {

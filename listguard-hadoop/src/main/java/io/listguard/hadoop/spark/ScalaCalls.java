@@ -3,6 +3,8 @@ package io.listguard.hadoop.spark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import scala.Product;
 
 /** Calls the Spark methods whose return types differ between its supported versions. */
 final class ScalaCalls {
@@ -30,5 +32,16 @@ final class ScalaCalls {
       elements.add(elementType.cast(iterator.next()));
     }
     return elements;
+  }
+
+  /** Returns a copy of a case class whose only field of the class {@code type} is {@code value}. */
+  @SuppressWarnings("unchecked") // The copy method of a case class returns that class.
+  static <P extends Product, T> P copyWith(P original, Class<T> type, T value) {
+    Object[] fields =
+        IntStream.range(0, original.productArity())
+            .mapToObj(original::productElement)
+            .map(field -> type.isInstance(field) ? value : field)
+            .toArray();
+    return (P) callMethod(original, "copy", fields);
   }
 }

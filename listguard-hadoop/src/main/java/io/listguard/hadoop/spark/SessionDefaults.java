@@ -22,7 +22,10 @@ public final class SessionDefaults implements SparkSessionExtensionsProvider {
     extensions.injectCheckRule(
         session -> {
           setDefaults(session);
-          return plan -> BoxedUnit.UNIT;
+          return plan -> {
+            DeferredDropCatalog.installIn(session.sessionState());
+            return BoxedUnit.UNIT;
+          };
         });
     return BoxedUnit.UNIT;
   }
@@ -33,6 +36,15 @@ public final class SessionDefaults implements SparkSessionExtensionsProvider {
       WriteCommand.findExecution()
           .map(WriteCommand::getSession)
           .ifPresent(SessionDefaults::setDefaults);
+    }
+  }
+
+  /** Prepares the session that is resolving a table, which {@code saveAsTable} may drop next. */
+  public static void configureResolvingSession() {
+    Option<SparkSession> session = SparkSession.getActiveSession();
+    if (session.isDefined()) {
+      setDefaults(session.get());
+      DeferredDropCatalog.installIn(session.get().sessionState());
     }
   }
 

@@ -24,6 +24,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   private List<WriteCommand> commands = List.of();
   private @Nullable WriteCommand command;
   private @Nullable CreateDataSourceTableAsSelectCommand tableCreation;
+  private @Nullable CatalogTable replacedTable;
   private Set<Partition> initialPartitions = Set.of();
 
   /** Creates a committer for Spark's own protocol, which deletes the old files itself. */
@@ -104,7 +106,11 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     SaveMode mode = running.plan().mode();
     tableCreation = mode == SaveMode.Overwrite ? running.findTableCreation().orElse(null) : null;
     if (tableCreation != null) {
-      if (requiresEmptyLocation(tableCreation, running)) {
+      replacedTable =
+          DeferredDropCatalog.findReplacedTable(running.session(), tableCreation).orElse(null);
+      if (replacedTable != null && DeferredDropCatalog.isManagedAt(replacedTable, target)) {
+        setAction(target, ConflictAction.REPLACE);
+      } else if (requiresEmptyLocation(tableCreation, running)) {
         setAction(target, ConflictAction.REPLACE_IF_EMPTY);
       } else if (deletedPaths.isEmpty()) {
         refuseConcurrentCreation(target);
@@ -180,6 +186,7 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   /** Refuses a commit after which Spark's update of the catalog would fail or hide rows. */
   private void checkCatalog(Set<Partition> partitions) throws IOException {
     if (tableCreation != null
+        && replacedTable == null
         && command != null
         && command.session().catalog().tableExists(tableCreation.table().identifier())) {
       throw new FileAlreadyExistsException(

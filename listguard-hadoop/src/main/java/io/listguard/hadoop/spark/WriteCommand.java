@@ -88,10 +88,24 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
   }
 
   private boolean isLocatedAtOutput(CatalogTable table) {
-    Path output = plan.outputPath();
-    return table.storage().locationUri().isDefined()
-        ? new Path(table.location()).toUri().getPath().equals(output.toUri().getPath())
-        : table.identifier().table().equalsIgnoreCase(output.getName());
+    return getLocation(session, table)
+        .toUri()
+        .getPath()
+        .equals(plan.outputPath().toUri().getPath());
+  }
+
+  /** Also true for equal paths. Ignores the authority, which a catalog's location can omit. */
+  static boolean containsPath(Path directory, Path path) {
+    return (path.toUri().getPath() + "/")
+        .startsWith(directory.toUri().getPath().replaceFirst("/?$", "/"));
+  }
+
+  /** Returns the directory of a table that is not in the catalog yet. */
+  static Path getLocation(SessionState session, CatalogTable table) {
+    return new Path(
+        table.storage().locationUri().isDefined()
+            ? table.location()
+            : session.catalog().defaultTablePath(table.identifier()));
   }
 
   /** Returns the output directory, followed by the partition values that the statement names. */

@@ -113,6 +113,10 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
     return request.isConditionalMutation() ? Kind.UNSUPPORTED : Kind.REJECTED;
   }
 
+  final boolean isDenied() {
+    return status == 403;
+  }
+
   /** The reply to a HEAD has no error code. */
   final boolean mayHaveRefusedToken() {
     return (status == 400 || status == 403)

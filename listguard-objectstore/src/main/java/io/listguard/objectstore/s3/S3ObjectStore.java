@@ -66,6 +66,9 @@ public final class S3ObjectStore implements ObjectStore {
    */
   private volatile boolean isCeph;
 
+  /** Whether a HEAD has returned a version id. Object lock requires a versioned bucket. */
+  private volatile boolean mayHaveLocks;
+
   public S3ObjectStore(S3Config config) {
     this(config, EventLoops.getShared());
   }
@@ -189,7 +192,33 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<ObjectHead> headObject(String key) {
     return sendForHeaders(
-        createRequest(HEAD, key, null), headers -> AttributeFormat.parseHead(key, headers));
+        createRequest(HEAD, key, null),
+        headers -> {
+          if (headers.contains("x-amz-version-id")) {
+            mayHaveLocks = true;
+          }
+          return AttributeFormat.parseHead(key, headers);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> checkLockAccess(String key) {
+    return mayHaveLocks
+        ? Futures.runAll(
+            List.of("retention", "legal-hold"), subresource -> checkReadAccess(key, subresource))
+        : completedFuture(null);
+  }
+
+  /** Stores differ in how they say that an object or its bucket has no lock, but deny with 403. */
+  private CompletableFuture<Void> checkReadAccess(String key, String subresource) {
+    var reader =
+        new ResponseReader<>(
+            createRequest(GET, key, null).addParameter(subresource, ""), (headers, body) -> body);
+    CompletableFuture<Void> reply = send(reader).thenRun(() -> {});
+    return Futures.recover(
+        reply,
+        ObjectStoreException.class,
+        failure -> failure.isTransient() || reader.isDenied() ? reply : completedFuture(null));
   }
 
   @Override

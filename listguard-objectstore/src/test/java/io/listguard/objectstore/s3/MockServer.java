@@ -29,6 +29,7 @@ final class MockServer implements AutoCloseable {
   final List<Request> requests = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply> handler = request -> Reply.EMPTY;
   volatile String requestId = "1";
+  volatile Map<String, String> replyHeaders = Map.of();
   private final HttpServer server;
 
   MockServer() throws IOException {
@@ -44,6 +45,7 @@ final class MockServer implements AutoCloseable {
             Reply reply = handler.apply(request);
             exchange.getResponseHeaders().add("etag", "\"etag\"");
             exchange.getResponseHeaders().add("x-amz-request-id", requestId);
+            replyHeaders.forEach(exchange.getResponseHeaders()::add);
             exchange.sendResponseHeaders(reply.status(), 0);
             exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
           }

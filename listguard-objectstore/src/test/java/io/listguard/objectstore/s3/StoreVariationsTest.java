@@ -39,6 +39,35 @@ class StoreVariationsTest {
     return new Reply(200, body + "</Result>");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "x-amz-version-id, retention, 403, AccessDenied, true",
+    "x-amz-version-id, legal-hold, 403, AccessDenied, true",
+    "x-amz-version-id, retention, 400, InvalidRequest, false",
+    "x-amz-version-id, retention, 404, NoSuchObjectLockConfiguration, false",
+    "x-amz-version-id, legal-hold, 501, NotImplemented, false",
+    "x-unversioned, retention, 403, AccessDenied, false"
+  })
+  void onlyADeniedLockOfAVersionedObjectIsUnknown(
+      String headerName, String subresource, int status, String code, boolean isUnknown) {
+    server.replyHeaders =
+        Map.of(
+            headerName,
+            "1",
+            "content-length",
+            "0",
+            "last-modified",
+            "Tue, 01 Jan 2030 00:00:00 GMT");
+    store.headObject("key").join();
+    server.replyHeaders = Map.of();
+    server.handler =
+        request ->
+            request.target().contains(subresource) ? Reply.ofError(status, code, "") : Reply.EMPTY;
+
+    assertThat(store.checkLockAccess("key").handle((unused, failure) -> failure != null).join())
+        .isEqualTo(isUnknown);
+  }
+
   @Test
   void uploadsAreFoundIfThePrefixMatchesOnlyAnExactKey() {
     server.handler =

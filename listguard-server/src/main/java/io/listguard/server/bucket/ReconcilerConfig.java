@@ -32,6 +32,7 @@ public record ReconcilerConfig(
     int maxImportScans,
     int maxImportEntries,
     long maxSingleCopyBytes,
+    boolean assumesNoKmsContext,
     List<NamespacePath> exclusivePaths,
     String bucketLocation) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
@@ -116,6 +117,11 @@ public record ReconcilerConfig(
           "reconciler.max-single-copy-size",
           "128MiB",
           "A larger file is copied in parts of this size. Limited to the range 5 MiB to 5 GiB.");
+  private static final Setting<Boolean> ASSUME_NO_KMS_CONTEXT =
+      Setting.ofBoolean(
+          "reconciler.assume-no-kms-context",
+          false,
+          "Copies another producer's SSE-KMS object after a rename, although the store does not return its encryption context. Set it if no producer sends one.");
 
   private static final Setting<List<NamespacePath>> EXCLUSIVE_PATHS =
       new Setting<>(
@@ -138,6 +144,7 @@ public record ReconcilerConfig(
           MAX_IMPORT_SCANS,
           MAX_IMPORT_ENTRIES,
           MAX_SINGLE_COPY_SIZE,
+          ASSUME_NO_KMS_CONTEXT,
           EXCLUSIVE_PATHS);
 
   public static ReconcilerConfig from(
@@ -162,6 +169,7 @@ public record ReconcilerConfig(
         Math.max(
             ObjectStore.MIN_PART_BYTES,
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),
+        settings.get(ASSUME_NO_KMS_CONTEXT),
         settings.get(EXCLUSIVE_PATHS),
         new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString());
   }

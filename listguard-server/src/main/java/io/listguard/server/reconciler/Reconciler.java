@@ -209,7 +209,12 @@ public final class Reconciler implements AutoCloseable {
   public void start() {
     var scanLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_SCANS);
     var writer =
-        new ObjectWriter(scheduler, store, ownership::limitDeadline, config.maxSingleCopyBytes());
+        new ObjectWriter(
+            scheduler,
+            store,
+            ownership::limitDeadline,
+            config.maxSingleCopyBytes(),
+            config.assumesNoKmsContext());
     var sender =
         new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
     // Its sender has its own permits, so that no client waits behind the backlog.

@@ -1,5 +1,6 @@
 package io.listguard.server.rpc;
 
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
@@ -10,14 +11,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** Refuses the requests of a client whose settings name another bucket than the cluster's. */
 public record BucketValidator(
-    String bucket, String storeEndpoint, String ownershipKey, RequestHandler next)
+    String bucket, String storeEndpoint, ObjectStore store, RequestHandler next)
     implements RequestHandler {
   @Override
   public CompletableFuture<RpcMessage<Response>> handle(
       Principal principal, RpcMessage<Request> request) {
     String clientBucket = request.message().getBucket();
     return clientBucket.isEmpty() || clientBucket.equals(bucket)
-        ? next.handle(principal, request).thenApply(this::addStoreIdentity)
+        ? next.handle(principal, request)
+            .thenCompose(reply -> addStoreIdentity(reply, request.message().getProbeKey()))
         : CompletableFuture.failedFuture(
             new RequestException(
                 ErrorCode.INVALID_ARGUMENT,
@@ -25,14 +27,22 @@ public record BucketValidator(
                     .formatted(clientBucket, bucket)));
   }
 
-  /** Only the client can tell whether its bucket of that name is on the cluster's store. */
-  private RpcMessage<Response> addStoreIdentity(RpcMessage<Response> reply) {
-    return reply.message().getOverlay().hasUploadLease()
-        ? RpcMessage.of(
-            reply.message().toBuilder()
-                .setStoreEndpoint(storeEndpoint)
-                .setOwnershipKey(ownershipKey)
-                .build())
-        : reply;
+  /** Lets the client check that its bucket of that name is on the cluster's store. */
+  private CompletableFuture<RpcMessage<Response>> addStoreIdentity(
+      RpcMessage<Response> reply, String probeKey) {
+    if (!reply.message().getOverlay().hasUploadLease()) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    CompletableFuture<Boolean> probeFound =
+        probeKey.startsWith(reply.message().getOverlay().getUploadLease().getKeyPrefix())
+            ? store.headObject(probeKey).handle((head, failure) -> failure == null)
+            : CompletableFuture.completedFuture(false);
+    return probeFound.thenApply(
+        found ->
+            RpcMessage.of(
+                reply.message().toBuilder()
+                    .setStoreEndpoint(storeEndpoint)
+                    .setProbeFound(found)
+                    .build()));
   }
 }

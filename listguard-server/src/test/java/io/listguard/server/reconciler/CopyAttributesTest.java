@@ -17,7 +17,6 @@ import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
-import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,6 +60,16 @@ class CopyAttributesTest {
   private static ReconcilerFixture createFixture(long seed) {
     return new ReconcilerFixture(
         seed, 200, Map.of("reconciler.max-single-copy-size", "5MiB"), bucket -> {});
+  }
+
+  /** Producers' objects with {@link #METADATA} have a KMS key and no encryption context. */
+  private static ReconcilerFixture createProducerFixture(long seed) {
+    return new ReconcilerFixture(
+        seed,
+        200,
+        Map.of(
+            "reconciler.max-single-copy-size", "5MiB", "reconciler.assume-no-kms-context", "true"),
+        bucket -> {});
   }
 
   private void configure(Setting<?> setting, String value) {
@@ -115,6 +124,7 @@ class CopyAttributesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, MULTIPART_LENGTH})
   void adoptedAndImportedObjectsKeepTheirAttributes(int length) {
+    fixture = createProducerFixture(1);
     String content = "x".repeat(length);
     putDirectly("file", content, METADATA);
     putDirectly("old/file", content, METADATA);
@@ -131,7 +141,7 @@ class CopyAttributesTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void randomAttributesSurviveASwapUnderStoreFaults(long seed) {
-    fixture = createFixture(seed);
+    fixture = createProducerFixture(seed);
     var random = new Random(seed);
     Map<String, ObjectMetadata> written = new HashMap<>();
     for (String key : List.of("a", "b")) {
@@ -165,6 +175,7 @@ class CopyAttributesTest {
     "content-encoding, " + MULTIPART_LENGTH
   })
   void sourceStaysIfTheStoreDropsAnAttribute(String name, int length) {
+    fixture = createProducerFixture(1);
     String content = "x".repeat(length);
     putDirectly("source", content, METADATA);
     configure(SimulatorSettings.DROPPED_HEADERS, name);
@@ -188,7 +199,8 @@ class CopyAttributesTest {
   @CsvSource({
     "headObject, customer's key",
     "readTags, s3:GetObjectTagging",
-    "readGrants, s3:GetObjectAcl"
+    "readGrants, s3:GetObjectAcl",
+    "checkLockAccess, s3:GetObjectRetention"
   })
   void noCopyIsPlannedIfAnAttributeCannotBeRead(String refusedMethod, String explanation) {
     String etag = fixture.bucket.putObject("source", "content", METADATA);
@@ -206,7 +218,7 @@ class CopyAttributesTest {
     assertThatThrownBy(
             () ->
                 fixture.world.await(
-                    new CopyAttributes(refusing, MULTIPART_LENGTH)
+                    new CopyAttributes(refusing, MULTIPART_LENGTH, /* assumesNoKmsContext= */ true)
                         .readExpected(file, Instant.EPOCH)))
         .hasMessageContaining(explanation);
   }
@@ -222,6 +234,7 @@ class CopyAttributesTest {
 
   @Test
   void archivedSourceStays() {
+    fixture = createProducerFixture(1);
     ObjectMetadata archived = METADATA.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER"));
     configure(SimulatorSettings.ARCHIVE_CLASSES, "GLACIER");
     putDirectly("source", "content", archived);
@@ -234,6 +247,7 @@ class CopyAttributesTest {
 
   @Test
   void expiredRetentionIsNotRequested() {
+    fixture = createProducerFixture(1);
     putDirectly(
         "source",
         "content",
@@ -316,23 +330,18 @@ class CopyAttributesTest {
   }
 
   @Test
-  @KnownIssue(id = "K5", failure = "the encryption context of the copy")
-  void adoptedObjectKeepsItsEncryptionContext() {
-    Map<String, String> copiedHeaders = new HashMap<>();
-    fixture.bucket.setCallListener(
-        (method, arguments) -> {
-          if (method.getName().equals("copyObject")) {
-            copiedHeaders.putAll(((ObjectMetadata) arguments[2]).headers());
-          }
-        });
+  void adoptedObjectWhoseEncryptionContextIsUnknownStays() {
     putDirectly(
         "source",
         "content",
         METADATA.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, "e30=")));
+
     fixture.renamePath("/source", "/renamed");
-    fixture.assertConvergesTo(Map.of("renamed", "content"));
-    assertThat(copiedHeaders)
-        .as("the encryption context of the copy")
-        .containsEntry(ObjectMetadata.ENCRYPTION_CONTEXT, "e30=");
+
+    assertThat(fixture.awaitIdle("/renamed"))
+        .singleElement()
+        .asString()
+        .contains("encryption context");
+    assertThat(fixture.bucket.getContents()).containsKey("source").doesNotContainKey("renamed");
   }
 }

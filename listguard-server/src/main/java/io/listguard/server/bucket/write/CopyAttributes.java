@@ -28,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>The entry is the authority for a client's upload. For any other object the store is, because
  * the entry may know only part of them, and they may have changed since.
  */
-public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
+public record CopyAttributes(
+    ObjectStore store, long maxSingleCopyBytes, boolean assumesNoKmsContext) {
   /** What stores report for an object without a content type. */
   private static final Set<String> DEFAULT_CONTENT_TYPES =
       Set.of("", "binary/octet-stream", "application/octet-stream");
@@ -44,8 +45,15 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
             ? completedFuture(
                 new ObjectMetadata(
                     file.getContentType(), file.getUserMetadataMap(), file.getHeadersMap()))
-            : readSource(file);
+            : readSource(file)
+                .thenCompose(source -> checkLockAccess(file).thenApply(unused -> source));
     return current.thenApply(metadata -> removeExpiredLock(metadata, deadline));
+  }
+
+  private CompletableFuture<Void> checkLockAccess(FileEntry file) {
+    return explainRefusal(
+        store.checkLockAccess(file.getObjectKey()),
+        "Reading the object lock in a versioned bucket requires s3:GetObjectRetention and s3:GetObjectLegalHold");
   }
 
   private CompletableFuture<ObjectMetadata> readSource(FileEntry file) {
@@ -57,11 +65,7 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
               checkSource(file, head);
               ObjectMetadata metadata = head.metadata().withHeaders(head.verbatimHeaders());
               String context = file.getHeadersOrDefault(ObjectMetadata.ENCRYPTION_CONTEXT, "");
-              if (!context.isEmpty()
-                  && metadata
-                      .headers()
-                      .getOrDefault(ObjectMetadata.ENCRYPTION, "")
-                      .startsWith("aws:kms")) {
+              if (!context.isEmpty() && usesKms(metadata)) {
                 metadata = metadata.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, context));
               }
               // A direct writer may have stored the same bytes again, with other attributes.
@@ -69,6 +73,9 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
                   file.getHasAllAttributes()
                       && (isClientUpload(file)
                           || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
+              if (!described && !isClientUpload(file)) {
+                checkKmsContextKnown(metadata);
+              }
               // A single copy keeps even the tags that the store does not count.
               boolean readsTags =
                   !described || head.tagCount() > 0 || file.getLength() > maxSingleCopyBytes;
@@ -77,6 +84,21 @@ public record CopyAttributes(ObjectStore store, long maxSingleCopyBytes) {
                   !described || !isClientUpload(file) || hasGrants(file.getHeadersMap());
               return addSubresources(file.getObjectKey(), metadata, readsTags, readsGrants);
             });
+  }
+
+  private static boolean usesKms(ObjectMetadata metadata) {
+    return metadata.headers().getOrDefault(ObjectMetadata.ENCRYPTION, "").startsWith("aws:kms");
+  }
+
+  /** Amazon S3 neither returns nor copies a context, so an object with one looks like any other. */
+  private void checkKmsContextKnown(ObjectMetadata metadata) {
+    if (usesKms(metadata)
+        && !metadata.headers().containsKey(ObjectMetadata.ENCRYPTION_CONTEXT)
+        && !assumesNoKmsContext) {
+      throw new ObjectStoreException(
+          Kind.REJECTED,
+          "The source is encrypted with a KMS key, and a copy would lose any encryption context that its producer sent. If no producer sends one, set reconciler.assume-no-kms-context");
+    }
   }
 
   private static void checkSource(FileEntry file, ObjectHead head) {

@@ -73,13 +73,14 @@ public final class ObjectWriter {
       Scheduler scheduler,
       ObjectStore store,
       Function<@Nullable Instant, Instant> deadlineLimiter,
-      long maxSingleCopyBytes) {
+      long maxSingleCopyBytes,
+      boolean assumesNoKmsContext) {
     this.scheduler = scheduler;
     this.store = store;
     this.deadlineLimiter = deadlineLimiter;
     this.stagingDeleteLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_STAGING_DELETES);
     this.maxSingleCopyBytes = maxSingleCopyBytes;
-    this.attributes = new CopyAttributes(store, maxSingleCopyBytes);
+    this.attributes = new CopyAttributes(store, maxSingleCopyBytes, assumesNoKmsContext);
   }
 
   public static boolean hasStamp(ObjectHead head, Claim claim) {
