@@ -30,6 +30,12 @@ abstract class BacklogCommand extends ClientCommand {
   /** Returns the options of the request that follows the reply {@code previous}. */
   abstract OverlayRequest.Builder createPollRequest(Backlog previous);
 
+  /** Returns the backlog to report, given the last one and the rest of the timeout. */
+  Backlog completeBacklog(ListGuardClient client, Backlog backlog, Duration remainingTime)
+      throws IOException {
+    return backlog;
+  }
+
   /** Returns the first backlog that satisfies {@code isDone}, or throws after {@code timeout}. */
   @CanIgnoreReturnValue
   final Backlog awaitBacklog(
@@ -43,6 +49,9 @@ abstract class BacklogCommand extends ClientCommand {
       backlog = client.sendOverlay(request, REQUEST_TIMEOUT).getBacklog();
       String progress = describeProgress(backlog);
       boolean done = isDone.test(backlog);
+      if (done) {
+        backlog = completeBacklog(client, backlog, timeout.minus(stopwatch.elapsed()));
+      }
       if (done || stopwatch.elapsed().compareTo(timeout) >= 0) {
         if (json) {
           output.printJson(backlog);

@@ -30,9 +30,7 @@ final class FsckCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
-    if (!client.lookup(path).isDirectory()) {
-      throw new IOException(path + ": Not a directory");
-    }
+    requireDirectory(client);
     Fsck.Report report =
         new Fsck(
                 request -> client.sendOverlay(request, BacklogCommand.REQUEST_TIMEOUT),
@@ -46,6 +44,14 @@ final class FsckCommand extends ClientCommand {
     }
     if (report.countRemainingFaults() > 0) {
       throw new IOException("Remaining faults: " + report.countRemainingFaults());
+    }
+    // A directory that was renamed or deleted meanwhile has not been checked to its end.
+    requireDirectory(client);
+  }
+
+  private void requireDirectory(ListGuardClient client) throws IOException {
+    if (!client.lookup(path).isDirectory()) {
+      throw new IOException(path + ": Not a directory");
     }
   }
 

@@ -3,6 +3,7 @@ package io.listguard.cli;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.HiddenObjects;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -33,10 +34,11 @@ final class ImportCommand extends BacklogCommand {
                 OverlayRequest.newBuilder().setGetHiddenObjects(path).build(), REQUEST_TIMEOUT)
             .getHiddenObjects();
     for (HiddenObject object : hidden.getObjectsList()) {
+      String objectPath = "/" + object.getKey();
       String line =
-          (object.getImported() ? "added" : "hidden " + ValueType.formatConstant(object.getKind()))
-              + " /"
-              + object.getKey();
+          object.getImported()
+              ? "added " + objectPath
+              : describeHidden(object.getKind(), objectPath);
       if (json) {
         System.err.println(line);
       } else {
@@ -47,6 +49,10 @@ final class ImportCommand extends BacklogCommand {
       System.err.println(
           "The list is incomplete. 'listguard fsck " + path + "' names the hidden objects.");
     }
+  }
+
+  static String describeHidden(Finding.Kind kind, String path) {
+    return "hidden " + ValueType.formatConstant(kind) + " " + path;
   }
 
   @Override

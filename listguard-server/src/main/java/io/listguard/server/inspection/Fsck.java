@@ -7,12 +7,14 @@ import io.listguard.protocol.wire.CheckResult;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.index.format.Rows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,39 +61,86 @@ public final class Fsck {
   }
 
   public Report checkSubtree(String path, boolean repair) throws IOException {
-    boolean idle = getBacklog(path).getPendingCount() == 0;
-    Deque<CheckRequest> pendingPages =
-        new ArrayDeque<>(List.of(CheckRequest.newBuilder().setPath(path).build()));
-    Map<CheckRequest, CheckResult> suspectPages = new LinkedHashMap<>();
-    long entryCount = 0;
-    long storeOnlyPageCount = 0;
-    for (long pageCount = 1; !pendingPages.isEmpty(); pageCount++) {
-      CheckRequest page = pendingPages.pop();
-      if (page.getStoreOnly() && ++storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
-        continue;
-      }
-      CheckResult result = checkPage(page.toBuilder().setIdle(idle));
-      result.getNextRequestsList().forEach(pendingPages::push);
-      entryCount += result.getEntryCount();
-      if (result.getFindingsCount() > 0) {
-        suspectPages.put(page, result);
-      }
-      if (pageCount % PAGES_PER_PROGRESS_REPORT == 0) {
-        progress.accept("Checked " + entryCount + " entries");
-      }
-    }
-    if (storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
-      progress.accept(
-          "Skipped %d directories that only the store has, after %d pages of them. Import them, or check each by itself"
-              .formatted(storeOnlyPageCount - MAX_STORE_ONLY_PAGES, MAX_STORE_ONLY_PAGES));
-    }
+    var walk = new Walk(path, getBacklog(path).getPendingCount() == 0);
+    walk.checkPages(/* skipsEntries= */ false);
+    // A rename can move a directory from the unvisited part of the subtree to the visited part.
+    walk.checkPages(/* skipsEntries= */ false);
+    walk.reportSkippedDirectories();
     Map<Finding, Boolean> findings =
-        suspectPages.isEmpty() ? Map.of() : confirmFindings(path, suspectPages, repair);
-    return new Report(entryCount, findings, getBacklog(path));
+        confirmFindings(path, walk.suspectPages, repair, /* skipsEntries= */ false);
+    return new Report(walk.entryCount, findings, getBacklog(path));
+  }
+
+  /** Returns the confirmed findings of keys at and under {@code path} that no listing shows. */
+  public Set<Finding> findHiddenKeys(String path) throws IOException {
+    var walk = new Walk(path, /* idle= */ false);
+    walk.checkPages(/* skipsEntries= */ true);
+    walk.reportSkippedDirectories();
+    return confirmFindings(path, walk.suspectPages, /* repair= */ false, /* skipsEntries= */ true)
+        .keySet();
+  }
+
+  /** The first check of each page of a subtree. */
+  private final class Walk {
+    private final String path;
+    private final boolean idle;
+    private final Map<CheckRequest, CheckResult> suspectPages = new LinkedHashMap<>();
+    private final Set<Long> checkedIds = new HashSet<>();
+    private long entryCount;
+    private long pageCount;
+    private long storeOnlyPageCount;
+
+    Walk(String path, boolean idle) {
+      this.path = path;
+      this.idle = idle;
+    }
+
+    /** Checks the directories that no earlier call has visited. */
+    void checkPages(boolean skipsEntries) throws IOException {
+      Deque<CheckRequest> pendingPages =
+          new ArrayDeque<>(List.of(CheckRequest.newBuilder().setPath(path).build()));
+      Set<Long> visitedIds = new HashSet<>();
+      while (!pendingPages.isEmpty()) {
+        CheckRequest page = pendingPages.pop();
+        boolean checked = checkedIds.contains(page.getDirectoryId());
+        boolean firstPage = !page.getStorePage() && page.getCursor().isEmpty();
+        if ((firstPage && !visitedIds.add(page.getDirectoryId()))
+            || (checked && page.getStorePage())
+            || (page.getStoreOnly() && ++storeOnlyPageCount > MAX_STORE_ONLY_PAGES)) {
+          continue;
+        }
+        CheckResult result =
+            checkPage(page.toBuilder().setIdle(idle).setSkipsEntries(skipsEntries || checked));
+        result.getNextRequestsList().forEach(pendingPages::push);
+        entryCount += checked ? 0 : result.getEntryCount();
+        if (result.getFindingsCount() > 0) {
+          suspectPages.put(page, result);
+        }
+        if (++pageCount % PAGES_PER_PROGRESS_REPORT == 0) {
+          progress.accept("Checked " + entryCount + " entries");
+        }
+      }
+      checkedIds.addAll(visitedIds);
+    }
+
+    void reportSkippedDirectories() {
+      if (storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
+        progress.accept(
+            "Skipped %d directories that only the store has, after %d pages of them. Import them, or check each by itself"
+                .formatted(storeOnlyPageCount - MAX_STORE_ONLY_PAGES, MAX_STORE_ONLY_PAGES));
+      }
+    }
   }
 
   private Map<Finding, Boolean> confirmFindings(
-      String path, Map<CheckRequest, CheckResult> suspectPages, boolean repair) throws IOException {
+      String path,
+      Map<CheckRequest, CheckResult> suspectPages,
+      boolean repair,
+      boolean skipsEntries)
+      throws IOException {
+    if (suspectPages.isEmpty()) {
+      return Map.of();
+    }
     Duration delay =
         Duration.ofMillis(
             suspectPages.values().stream()
@@ -108,8 +157,12 @@ public final class Fsck {
     boolean idle = getBacklog(path).getPendingCount() == 0;
     Map<Finding, Boolean> findings = new LinkedHashMap<>();
     for (Map.Entry<CheckRequest, CheckResult> suspect : suspectPages.entrySet()) {
-      Set<Finding> unconfirmed = new HashSet<>(suspect.getValue().getFindingsList());
-      Optional<CheckRequest> end = findNextPage(suspect.getKey(), suspect.getValue());
+      Map<Finding, Finding> unconfirmed = new HashMap<>();
+      suspect
+          .getValue()
+          .getFindingsList()
+          .forEach(finding -> unconfirmed.put(stripDirectory(finding), finding));
+      Optional<CheckRequest> end = findNextPage(suspect.getValue());
       // Names that were added meanwhile move a finding to a later page.
       Optional<CheckRequest> page = Optional.of(suspect.getKey());
       while (page.isPresent() && !unconfirmed.isEmpty()) {
@@ -117,9 +170,10 @@ public final class Fsck {
             checkPage(
                 page.get().toBuilder()
                     .setIdle(idle)
-                    .addAllFindingsToRepair(repair ? unconfirmed : List.of()));
+                    .setSkipsEntries(skipsEntries)
+                    .addAllFindingsToRepair(repair ? unconfirmed.values() : List.of()));
         for (Finding finding : result.getFindingsList()) {
-          if (unconfirmed.remove(finding)) {
+          if (unconfirmed.remove(stripDirectory(finding)) != null) {
             findings.put(finding, false);
           }
         }
@@ -128,16 +182,23 @@ public final class Fsck {
             end.isPresent()
                     && Rows.compareText(result.getLastKey(), suspect.getValue().getLastKey()) >= 0
                 ? Optional.empty()
-                : findNextPage(page.get(), result);
+                : findNextPage(result);
       }
     }
     return findings;
   }
 
-  /** Returns the page that follows {@code page} in the same directory and of the same kind. */
-  private static Optional<CheckRequest> findNextPage(CheckRequest page, CheckResult result) {
+  /** Makes the finding of a slot independent of its directory's path, which a rename changes. */
+  private static Finding stripDirectory(Finding finding) {
+    return finding.getVersion() == 0
+        ? finding
+        : finding.toBuilder().setPath(ReconcilerKeys.getLastName(finding.getPath())).build();
+  }
+
+  /** Returns the page that follows that of {@code result}, in its directory and of its kind. */
+  private static Optional<CheckRequest> findNextPage(CheckResult result) {
     return result.getNextRequestsList().stream()
-        .filter(next -> next.getPath().equals(page.getPath()) && !next.getCursor().isEmpty())
+        .filter(next -> !next.getCursor().isEmpty())
         .findFirst();
   }
 

@@ -34,8 +34,10 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ParentLink;
+import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -72,9 +75,9 @@ public record PageChecker(
     ConcurrencyLimiter directoryLimiter) {
   private static final int PAGE_SIZE = 1024;
 
-  /** Returns an empty result if the path is not a directory. */
+  /** Returns an empty result if the directory is no longer under the request's path. */
   public CompletableFuture<CheckResult> checkPage(CheckRequest request) {
-    NamespacePath path = NamespacePath.parse(request.getPath());
+    NamespacePath root = NamespacePath.parse(request.getPath());
     var result =
         CheckResult.newBuilder().setRecheckDelayMillis(config.getVisibilityDelay().toMillis());
     var storeKeys = new StoreKeyCheck(probe, filter, hiddenObjects.finder(), request, result);
@@ -82,11 +85,12 @@ public record PageChecker(
         .takeTimestamp()
         .thenCompose(
             timestamp ->
-                namespace
-                    .getPaths()
-                    .locate(path, timestamp)
+                locatePage(request, root, timestamp)
                     .thenCompose(
                         location -> {
+                          if (request.getDirectoryId() == 0 && !request.getStoreOnly()) {
+                            return storeKeys.checkRoot(root, location);
+                          }
                           if (location instanceof Location.Directory found) {
                             return views
                                 .readSlots(found.directory(), List.of(), timestamp)
@@ -101,6 +105,39 @@ public record PageChecker(
                               : completedFuture(null);
                         }))
         .thenApply(unused -> result.build());
+  }
+
+  /** The names come first, because the parent links that lead from an id may be broken. */
+  private CompletableFuture<Location> locatePage(
+      CheckRequest request, NamespacePath root, long timestamp) {
+    PathResolver paths = namespace.getPaths();
+    long id = request.getDirectoryId();
+    NamespacePath lastPath = resolveNames(root, request.getIndexedNamesList());
+    return paths
+        .locate(lastPath, timestamp)
+        .thenCompose(
+            location ->
+                id == 0
+                        || (location instanceof Location.Directory found
+                            && found.directory().getId() == id)
+                    ? completedFuture(Optional.of(lastPath))
+                    : paths
+                        .findDirectory(id, timestamp)
+                        .thenApply(found -> found.map(IndexedDirectory::path)))
+        .thenCompose(
+            path ->
+                path.isPresent() && path.get().startsWith(root)
+                    ? paths.locate(
+                        resolveNames(path.get(), request.getStoreOnlyNamesList()), timestamp)
+                    : completedFuture(new Location.Absent(/* underFile= */ false)));
+  }
+
+  private static NamespacePath resolveNames(NamespacePath start, List<String> names) {
+    NamespacePath path = start;
+    for (String name : names) {
+      path = path.resolve(name);
+    }
+    return path;
   }
 
   /** The check of one page. */
@@ -144,10 +181,11 @@ public record PageChecker(
                 result
                     .setEntryCount(page.slots().size())
                     .setLastKey(Strings.nullToEmpty(page.resumeAfter()))
-                    .addNextRequestsBuilder()
-                    .setPath(request.getPath())
-                    .setStorePage(page.resumeAfter() == null)
-                    .setCursor(Strings.nullToEmpty(page.resumeAfter()));
+                    .addNextRequests(
+                        storeKeys
+                            .createNextRequest()
+                            .setStorePage(page.resumeAfter() == null)
+                            .setCursor(Strings.nullToEmpty(page.resumeAfter())));
                 List<NamedSlot> files = new ArrayList<>();
                 List<NamedSlot> directories = new ArrayList<>();
                 page.slots()
@@ -156,7 +194,16 @@ public record PageChecker(
                             (named.getSlot().getEntry().hasFile() ? files : directories)
                                 .add(named));
                 directories.forEach(
-                    named -> result.addNextRequestsBuilder().setPath("/" + getNaturalKey(named)));
+                    named ->
+                        result.addNextRequests(
+                            storeKeys
+                                .createNextRequest()
+                                .setDirectoryId(
+                                    named.getSlot().getEntry().getDirectory().getDirectoryId())
+                                .addIndexedNames(named.getName())));
+                if (request.getSkipsEntries()) {
+                  return completedFuture(null);
+                }
                 files.forEach(this::checkPlacement);
                 return CompletableFuture.allOf(
                     checkLinks(directories),
@@ -227,8 +274,10 @@ public record PageChecker(
     private CompletableFuture<Void> checkObjects(String prefix, List<NamedSlot> files) {
       List<NamedSlot> stored =
           files.stream().filter(file -> !getObjectKey(file).isEmpty()).toList();
+      List<String> keys = Lists.transform(stored, PageCheck::getObjectKey);
       return probe
-          .observeKeys(prefix, Lists.transform(stored, PageCheck::getObjectKey))
+          .observeKeys(prefix, keys)
+          .thenCompose(listed -> probe.addUnlisted(listed, keys))
           .thenCompose(
               observation -> {
                 Function<NamedSlot, @Nullable ObjectSummary> getObject =

@@ -18,6 +18,8 @@ import io.listguard.server.bucket.read.HiddenObjectFinder;
 import io.listguard.server.bucket.read.KeySightings;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import java.util.List;
@@ -34,6 +36,27 @@ record StoreKeyCheck(
     HiddenObjectFinder finder,
     CheckRequest request,
     CheckResult.Builder result) {
+  /** Returns a request for the first page of the same directory. */
+  CheckRequest.Builder createNextRequest() {
+    return request.toBuilder()
+        .clearStorePage()
+        .clearCursor()
+        .clearIdle()
+        .clearSkipsEntries()
+        .clearFindingsToRepair();
+  }
+
+  /** Checks the keys of {@code root} itself, and adds the request for its first page. */
+  CompletableFuture<Void> checkRoot(NamespacePath root, Location location) {
+    if (location instanceof Location.Directory found) {
+      result.addNextRequests(createNextRequest().setDirectoryId(found.directory().getId()));
+    } else if (location instanceof Location.Unindexed) {
+      result.addNextRequests(createNextRequest().setStorePage(true).setStoreOnly(true));
+    }
+    return addFindings(
+        completedFuture(root.isRoot() ? List.of() : List.of(root.toKey(), root.toPrefix())));
+  }
+
   /** Lists the request's page of {@code prefix}, and adds the request for the next one. */
   CompletableFuture<ListPage> listPage(String prefix) {
     if (!StoreProbe.isWithinKeyLimit(prefix)) {
@@ -50,11 +73,7 @@ record StoreKeyCheck(
               if (token != null) {
                 result
                     .setLastKey(StoreProbe.getLastKey(page))
-                    .addNextRequestsBuilder()
-                    .setPath(request.getPath())
-                    .setStorePage(true)
-                    .setStoreOnly(request.getStoreOnly())
-                    .setCursor(token);
+                    .addNextRequests(createNextRequest().setStorePage(true).setCursor(token));
               }
               return page;
             });
@@ -75,11 +94,8 @@ record StoreKeyCheck(
   }
 
   void addStoreOnlyDirectory(String name) {
-    result
-        .addNextRequestsBuilder()
-        .setPath(NamespacePath.parse(request.getPath()).resolve(name).toString())
-        .setStorePage(true)
-        .setStoreOnly(true);
+    result.addNextRequests(
+        createNextRequest().addStoreOnlyNames(name).setStorePage(true).setStoreOnly(true));
   }
 
   /**
@@ -109,12 +125,21 @@ record StoreKeyCheck(
         .thenCompose(keys -> finder.findHidden(keys, key -> true))
         .thenAccept(
             hidden -> {
+              // The check of a tombstone's slot may have reported its name.
+              Set<String> reportedKeys =
+                  result.getFindingsList().stream()
+                      .flatMap(
+                          finding ->
+                              ReconcilerKeys.getKeyForms(finding.getPath().substring(1)).stream())
+                      .collect(Collectors.toSet());
               for (HiddenObject object : hidden) {
                 probe.sightings().addSuspect(object.getKey());
-                result
-                    .addFindingsBuilder()
-                    .setKind(object.getKind())
-                    .setPath("/" + object.getKey());
+                if (!reportedKeys.contains(object.getKey())) {
+                  result
+                      .addFindingsBuilder()
+                      .setKind(object.getKind())
+                      .setPath("/" + object.getKey());
+                }
               }
             });
   }

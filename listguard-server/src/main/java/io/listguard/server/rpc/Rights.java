@@ -99,6 +99,11 @@ public final class Rights {
           switch (request.getOverlay().getBodyCase()) {
             case GET_BACKLOG, EXPLAIN, REFRESH_FILE, FIND_FALLBACK -> Right.RIGHT_READ;
             case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
+            case CHECK ->
+                request.getOverlay().getCheck().getSkipsEntries()
+                        && request.getOverlay().getCheck().getFindingsToRepairCount() == 0
+                    ? Right.RIGHT_READ
+                    : Right.RIGHT_ADMIN;
             default -> Right.RIGHT_ADMIN;
           };
       case BACKUP, BODY_NOT_SET -> Right.RIGHT_ADMIN;

@@ -17,11 +17,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FsckTest {
@@ -166,5 +168,78 @@ class FsckTest {
     assertThat(report.findings().keySet())
         .map(Finding::getPath)
         .containsExactlyInAnyOrder("/d/missing", "/d/unindexed");
+  }
+
+  /** The rename comes after {@code pageCount} requests, so the cases cover every point of a run. */
+  @ParameterizedTest
+  @CsvSource({"/z/d,/z/e", "/z,/y", "/z/d,/d", "/z/d,/a/d"})
+  void findingSurvivesTheRenameOfItsDirectory(String source, String destination)
+      throws IOException {
+    List.of("/a", "/z", "/z/d").forEach(fixture::createDirectory);
+    fixture.putFile("/z/d/missing", "m");
+    fixture.bucket.deleteObject(fixture.explainPath("/z/d/missing").getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    for (int pageCount = 1; pageCount <= 10; pageCount++) {
+      var remainingCount = new AtomicInteger(pageCount);
+      Fsck.Connection connection =
+          request -> {
+            if (request.hasCheck() && remainingCount.getAndDecrement() == 0) {
+              fixture.renamePath(source, destination);
+            }
+            return fixture.sendOverlay(request.toBuilder());
+          };
+
+      Fsck.Report report =
+          new Fsck(connection, delay -> {}, progress -> {}).checkSubtree("/", /* repair= */ false);
+
+      assertThat(report.findings().keySet())
+          .as("the findings with a rename after %d pages", pageCount)
+          .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
+      if (remainingCount.get() < 0) {
+        fixture.renamePath(destination, source);
+      }
+    }
+  }
+
+  @Test
+  void pathAboveTheLengthLimitIsChecked() {
+    String name = "/" + "n".repeat(100);
+    String path = "/tree/sub/f";
+    List.of("/tree", "/tree/sub").forEach(fixture::createDirectory);
+    fixture.putFile(path, "f");
+    while (path.length() <= NamespacePath.MAX_PATH_CHARS + name.length()) {
+      fixture.createDirectory("/next");
+      fixture.renamePath("/tree", "/next" + name);
+      fixture.renamePath("/next", "/tree");
+      path = path.replace("/tree", "/tree" + name);
+    }
+
+    assertThat(runFsck(false)).containsExactly("KEY_TOO_LONG " + path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/,d/x/y,/d/x/",
+    "/d/x,d/x/y,/d/x/",
+    "/d,d/direct,/d/direct",
+    "/d/absent,d/absent/f,/d/absent/",
+    "/d,d,/d",
+    "/,merged//f,/merged//f"
+  })
+  void searchAfterConvergenceFindsAHiddenKey(String path, String key, String expectedPath)
+      throws IOException {
+    fixture.createDirectory("/d");
+    fixture.putFile("/d/x", "file");
+    fixture.assertConvergesTo(Map.of("d/x", "file"));
+    var fsck =
+        new Fsck(
+            request -> fixture.sendOverlay(request.toBuilder()),
+            fixture.world::runFor,
+            progress -> {});
+    assertThat(fsck.findHiddenKeys(path)).isEmpty();
+    fixture.bucket.putObject(key, "direct");
+    fixture.world.runFor(ReconcilerFixture.LAG);
+
+    assertThat(fsck.findHiddenKeys(path)).map(Finding::getPath).containsExactly(expectedPath);
   }
 }

@@ -111,6 +111,24 @@ public record StoreProbe(
         .thenApply(observation -> Optional.ofNullable(observation.objects().get(key)));
   }
 
+  /**
+   * Adds to {@code observation} those of {@code keys} that only HEAD finds. MinIO lists nothing
+   * under {@code x/} while the object {@code x} exists.
+   */
+  public CompletableFuture<Observation> addUnlisted(Observation observation, List<String> keys) {
+    return Futures.runAll(
+            keys.stream()
+                .filter(key -> isWithinKeyLimit(key) && !observation.objects().containsKey(key))
+                .toList(),
+            key ->
+                findHead(key)
+                    .thenAccept(
+                        found ->
+                            found.ifPresent(
+                                head -> observation.objects().put(key, head.summary()))))
+        .thenApplyAsync(unused -> observation, scheduler);
+  }
+
   /** Looks for every form of each of {@code keys}, which are in the listing of {@code prefix}. */
   public CompletableFuture<Observation> observeNames(String prefix, List<String> keys) {
     return observeKeys(
