@@ -145,9 +145,10 @@ public record DirectChanges(
   /** Makes the second check, or the first for a task that is not marked as a suspect's. */
   public CompletableFuture<Void> checkSuspects(
       DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
+    List<String> keys = Lists.transform(suspects, suspect -> view.prefix() + suspect.name());
     return probe
-        .observeNames(
-            view.prefix(), Lists.transform(suspects, suspect -> view.prefix() + suspect.name()))
+        .observeNames(view.prefix(), keys)
+        .thenCompose(listed -> probe.addUnlisted(listed, keys))
         .thenCompose(
             observation -> {
               List<PendingSlot> changed = new ArrayList<>();

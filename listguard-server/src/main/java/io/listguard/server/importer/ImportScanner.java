@@ -1,5 +1,6 @@
 package io.listguard.server.importer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -32,9 +33,11 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,6 +109,10 @@ public record ImportScanner(
     private final long cutoff;
     private final Consumer<Transaction> precondition;
     private final ListRequest firstRequest;
+
+    /** The names of the current batch whose slots do not account for what the store shows. */
+    private final Map<String, Slot> mismatchedSlots = new LinkedHashMap<>();
+
     private BatchLister lister;
     private StoredRow row;
 
@@ -210,6 +217,7 @@ public record ImportScanner(
       ListPage listing = batch.listing();
       String token = listing.nextContinuationToken();
       Map<String, Entry> children = StoreView.getChildren(prefix, listing);
+      mismatchedSlots.clear();
       String lastKey = StoreProbe.getLastKey(listing);
       if (!lastKey.isEmpty()) {
         task.setResumeAfter(lastKey.substring(prefix.length()));
@@ -233,7 +241,28 @@ public record ImportScanner(
                   adoptionLimiter.run(
                       children.size(), () -> adoptUnindexedChildren(children, batch.since(), 0)),
               scheduler)
-          .thenCompose(unused -> reportHiddenKeys(children, listing));
+          .thenCompose(unused -> reportHiddenKeys(children, listing))
+          .thenCompose(unused -> checkMismatchedSlots(listing));
+    }
+
+    /** Names the keys that a slot hides, and looks for directories that files have replaced. */
+    private CompletableFuture<Void> checkMismatchedSlots(ListPage listing) {
+      if (mismatchedSlots.isEmpty() || !isRequested() || task.getShallow()) {
+        return completedFuture(null);
+      }
+      List<String> suspects = new ArrayList<>();
+      List<CompletableFuture<Void>> checks = new ArrayList<>();
+      for (String key : listing.streamKeys().toList()) {
+        Slot slot = mismatchedSlots.get(StoreView.getName(prefix, key));
+        if (slot != null && slot.hasTombstone() && key.endsWith("/")) {
+          checks.add(hiddenObjects.recordSubtree(key));
+        } else if (slot != null) {
+          suspects.add(key);
+          checks.add(DirectoryReplacer.queueIfEmptied(ImportScanner.this, key, slot.getEntry()));
+        }
+      }
+      checks.add(hiddenObjects.recordSuspects(suspects));
+      return Futures.runAll(checks, check -> check);
     }
 
     /**
@@ -342,7 +371,19 @@ public record ImportScanner(
               read ->
                   read.slots().stream()
                       .filter(named -> named.getSlot().getVersion() != 0)
-                      .forEach(named -> children.remove(named.getName())));
+                      .forEach(
+                          named -> {
+                            Entry shown = requireNonNull(children.remove(named.getName()));
+                            Entry entry = named.getSlot().getEntry();
+                            if (shown.hasDirectory()
+                                ? !entry.hasDirectory()
+                                : !entry
+                                    .getFile()
+                                    .getObjectKey()
+                                    .equals(prefix + named.getName())) {
+                              mismatchedSlots.put(named.getName(), named.getSlot());
+                            }
+                          }));
     }
 
     /**

@@ -273,6 +273,9 @@ public record Importer(
       return deleteTask(row);
     }
     DirectoryView view = found.get();
+    if (task.getReplacedByFile()) {
+      return runReplacement(row, view);
+    }
     String prefix = view.getHiddenPrefix();
     return rowFinder
         .isPrefixLocked(prefix)
@@ -294,6 +297,19 @@ public record Importer(
                         current ->
                             task.getShallow() ? deleteTask(current) : endImport(current, view))
                     .orElse(completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> runReplacement(StoredRow row, DirectoryView view) {
+    return rowFinder
+        .isPrefixLocked(view.prefix())
+        .thenCompose(
+            locked ->
+                locked
+                    ? completedFuture(null)
+                    : new DirectoryReplacer(scanner, views)
+                        .replaceDirectory(row, view)
+                        .thenCompose(
+                            replaced -> replaced ? completedFuture(null) : deleteTask(row)));
   }
 
   /** Returns whether {@code task} must wait for a tombstone, as only a deferred import does. */

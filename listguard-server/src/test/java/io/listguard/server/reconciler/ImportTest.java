@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.SimulatorSettings;
-import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports of many batches. The store's pages are short, so few files make a large directory. */
 class ImportTest {
@@ -238,35 +239,78 @@ class ImportTest {
     assertThat(fixture.listKeys()).contains("t/old/new");
   }
 
-  @Test
-  @KnownIssue(id = "import 1", failure = "the keys after one import")
-  void oneImportReplacesADirectoryByAFile() {
-    contents.put("t/k/f", "nested");
+  @ParameterizedTest
+  @ValueSource(strings = {"t/k/f", "t/k/a/b/f", "t/k/", "t/k_$folder$"})
+  void oneImportReplacesADirectoryByAFile(String oldKey) {
+    contents.put(oldKey, "");
     ReconcilerFixture fixture = startClusterWithWorstCaseLag();
     runImport(fixture, "/t");
-    fixture.bucket.deleteObject("t/k/f");
+    fixture.bucket.deleteObject(oldKey);
     fixture.bucket.putObject("t/k", "file");
     runImport(fixture, "/t");
 
-    assertThat(fixture.listKeys()).as("the keys after one import").containsExactly("t/", "t/k");
+    assertThat(fixture.listKeys()).containsExactly("t/", "t/k");
+    fixture.assertConvergesTo(Map.of("t/k", "file"));
+    assertThat(fixture.runFsck(/* repair= */ false).findings()).isEmpty();
+  }
+
+  /** Each change comes between the import's two listings. */
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "directory", "direct write", "protection"})
+  void importKeepsAReplacedDirectoryThatIsInUse(String change) {
+    contents.put("t/k/a/f", "nested");
+    ReconcilerFixture fixture = startClusterWithWorstCaseLag();
+    runImport(fixture, "/t");
+    fixture.bucket.deleteObject("t/k/a/f");
+    fixture.bucket.putObject("t/k", "file");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/t"));
+    for (int i = 0; !getHiddenKeys(fixture).contains("t/k"); i++) {
+      assertThat(i).as("polls until the first listing").isLessThan(600);
+      fixture.world.runFor(Duration.ofMillis(100));
+    }
+    switch (change) {
+      case "file" -> fixture.putFile("/t/k/a/new", "new");
+      case "directory" -> fixture.createDirectory("/t/k/a/new");
+      case "direct write" -> fixture.bucket.putObject("t/k/a/new", "new");
+      default ->
+          fixture.awaitCall(
+              node ->
+                  node.namespace()
+                      .getProtectedPaths()
+                      .protect(ProtectedPath.newBuilder().setPath("/t/k/a").build(), 1)
+                      .thenApply(unused -> true));
+    }
+
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(fixture.listKeys()).contains("t/k/a/");
+    assertThat(fixture.bucket.getContents()).containsEntry("t/k", "file");
+  }
+
+  private static List<String> getHiddenKeys(ReconcilerFixture fixture) {
+    var request = OverlayRequest.newBuilder().setGetHiddenObjects("/");
+    return fixture.sendOverlay(request).getHiddenObjects().getObjectsList().stream()
+        .filter(object -> !object.getImported())
+        .map(HiddenObject::getKey)
+        .toList();
   }
 
   @Test
-  @KnownIssue(id = "K40", failure = "the hidden keys")
   void importNamesEveryHiddenObject() {
     contents.putAll(Map.of("t/f", "file", "t//hidden", "hidden"));
     ReconcilerFixture fixture = startClusterWithWorstCaseLag();
     fixture.deletePath("/t");
     fixture.createDirectory("/u");
-    fixture.bucket.putObject("u/blocking", "direct");
+    fixture.createDirectory("/v");
+    fixture.world.runFor(LAG);
+    List.of("u/blocking", "u/file/nested", "v/a/unindexed")
+        .forEach(key -> fixture.bucket.putObject(key, "direct"));
     fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.deletePath("/v");
     fixture.putFile("/u/blocking", "client");
+    fixture.putFile("/u/file", "client");
     runImport(fixture, "/");
 
-    var request = OverlayRequest.newBuilder().setGetHiddenObjects("/");
-    assertThat(fixture.sendOverlay(request).getHiddenObjects().getObjectsList())
-        .map(HiddenObject::getKey)
-        .as("the hidden keys")
-        .contains("t//hidden", "u/blocking");
+    assertThat(getHiddenKeys(fixture))
+        .containsExactly("t//hidden", "u/blocking", "u/file/", "v/a/unindexed");
   }
 }

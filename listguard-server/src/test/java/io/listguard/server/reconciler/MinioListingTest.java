@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.protocol.wire.Finding;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,5 +133,25 @@ class MinioListingTest {
     List<String> problems = fixture.awaitIdle("/d");
     assertThat(fixture.bucket.getContents()).containsValue("direct");
     assertThat(problems).as("the problems that stop convergence").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d/f,true", "d/f,false", "d/sub/f,false", "d/sub/,false"})
+  void objectAtTheNameOfADirectoryRemovesNoFile(String key, boolean repair) {
+    ReconcilerFixture fixture = startCluster(key);
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    fixture.bucket.putObject("d", "direct");
+    fixture.world.runFor(LAG);
+    if (repair) {
+      assertThat(fixture.runFsck(/* repair= */ true).findings().keySet())
+          .map(Finding::getPath)
+          .containsExactly("/d");
+    } else {
+      fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    }
+
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(fixture.listKeys()).contains(key);
   }
 }

@@ -8,7 +8,8 @@ public final class Problems {
   private Problems() {}
 
   public static String describeForeignObject(String key) {
-    return "The store has an object at '"
+    return "The store has an object at "
+        + (key.endsWith("/") ? "or under '" : "'")
         + key
         + "' that ListGuard does not own. It stays hidden and untouched until it is removed from the bucket";
   }

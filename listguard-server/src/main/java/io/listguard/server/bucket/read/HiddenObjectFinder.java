@@ -13,6 +13,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.HiddenObject;
+import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.index.proto.NamedSlot;
@@ -175,11 +176,16 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
               });
     }
 
-    /** The task of a tombstone or of a file reports an object that is in its way. */
     private CompletableFuture<Void> classifyKey(
         String key, NamedSlot named, boolean merged, long timestamp) {
-      if (named.getSlot().getVersion() != 0) {
-        classifyShown(key, named.getSlot().getEntry());
+      Entry entry = named.getSlot().getEntry();
+      if (named.getSlot().hasTombstone()
+          || (key.equals(prefix + named.getName()) && DirectoryView.needsCopy(entry, key))) {
+        if (isSuspect.test(key)) {
+          kinds.put(key, Finding.Kind.UNINDEXED_OBJECT);
+        }
+      } else if (named.getSlot().getVersion() != 0) {
+        classifyShown(key, entry);
       } else if (merged) {
         return classifyUnindexed(key, timestamp);
       } else {

@@ -1,6 +1,8 @@
 package io.listguard.server.bucket.read;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.HiddenObject;
@@ -16,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -39,6 +42,25 @@ public record HiddenObjectRegistry(
 
   public CompletableFuture<Void> recordSuspects(Collection<String> keys) {
     return recordHidden(keys, key -> true);
+  }
+
+  /** Records the first hidden objects under {@code prefix}. */
+  public CompletableFuture<Void> recordSubtree(String prefix) {
+    var hiddenCount = new AtomicInteger();
+    return finder
+        .probe()
+        .listObjects(
+            prefix,
+            objects ->
+                finder
+                    .findHidden(Lists.transform(objects, ObjectSummary::key), key -> true)
+                    .thenCompose(
+                        hidden ->
+                            putRows(hidden)
+                                .thenApply(
+                                    unused ->
+                                        hiddenCount.addAndGet(hidden.size())
+                                            < MAX_REPORTED_COUNT)));
   }
 
   private CompletableFuture<Void> recordHidden(
