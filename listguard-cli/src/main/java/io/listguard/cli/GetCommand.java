@@ -10,11 +10,14 @@ import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -28,8 +31,7 @@ import picocli.CommandLine.Parameters;
     description = "Download a file or a directory tree. Each local file is replaced atomically.",
     footer = "%nExample:%n  listguard get /events/day=1 ./day1")
 final class GetCommand extends ClientCommand {
-  private static final Pattern DESCRIPTOR_PATH =
-      Pattern.compile("/dev/std(out|err)|/(dev|proc/[^/]+)/fd/\\d+");
+  private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/(dev|proc/.+)/fd/\\d+");
 
   @Mixin Transfers transfers = new Transfers();
 
@@ -62,19 +64,54 @@ final class GetCommand extends ClientCommand {
       if (entry.isDirectory()) {
         Files.createDirectories(local);
       } else {
-        transfers.add(entry.length(), progress -> downloadFile(client, path, local, progress));
+        transfers.add(
+            entry.length(), progress -> downloadFile(client, path, local, output, progress));
       }
     }
     transfers.runAll();
   }
 
+  /** Returns the descriptor to which the existing {@code local} leads, such as /proc/1/fd/1. */
+  private static Optional<Path> findDescriptor(Path local) throws IOException {
+    Path path = local.toAbsolutePath();
+    while (true) {
+      path = path.resolveSibling("").toRealPath().resolve(path.getFileName());
+      if (DESCRIPTOR_PATH.matcher(path.toString()).matches()) {
+        return Optional.of(path);
+      }
+      if (!Files.isSymbolicLink(path)) {
+        return Optional.empty();
+      }
+      path = path.resolveSibling(Files.readSymbolicLink(path));
+    }
+  }
+
   private static void downloadFile(
-      ListGuardClient client, NamespacePath path, Path local, Transfers.Progress progress)
+      ListGuardClient client,
+      NamespacePath path,
+      Path local,
+      Output output,
+      Transfers.Progress progress)
       throws IOException {
-    // /dev/stdout can be a link to a regular file that the shell has open, so it is not replaced.
     boolean exists = Files.exists(local);
-    if (exists
-        && (!Files.isRegularFile(local) || DESCRIPTOR_PATH.matcher(local.toString()).matches())) {
+    // A descriptor can be a link to a regular file that the shell has open, so it is not replaced.
+    Optional<Path> descriptor = exists ? findDescriptor(local) : Optional.empty();
+    if (descriptor.isPresent()) {
+      // Opening it again would also allow writes to a file that the JVM has open for reading.
+      if (!Files.getPosixFilePermissions(descriptor.get(), LinkOption.NOFOLLOW_LINKS)
+          .contains(PosixFilePermission.OWNER_WRITE)) {
+        throw new FileSystemException(
+            local.toString(), null, "The descriptor is not open for writing");
+      }
+      // It would have its own offset too, at which the shell's next write would not continue.
+      if (descriptor.get().equals(Path.of("/dev/fd").toRealPath().resolve("1"))) {
+        try (InputStream input = client.open(path.toString())) {
+          Transfers.copyBytes(input, output, progress);
+        }
+        return;
+      }
+    }
+    if (exists && (descriptor.isPresent() || !Files.isRegularFile(local))) {
       copyFile(client, path, local, progress, /* permissions= */ null);
       return;
     }

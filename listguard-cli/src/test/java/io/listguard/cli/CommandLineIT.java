@@ -8,7 +8,11 @@ import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.PortRange;
 import io.listguard.launcher.ProcessRole;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -181,6 +185,19 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void awaitConvergedFailsBesideAHiddenObject() throws IOException {
+    readOutput("listguard put - /hiding/x < /dev/null");
+    // Closing it would stop the cluster.
+    LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER));
+    try (var store = new S3ObjectStore(S3Config.fromEnvironment(cluster.getEnvironment()))) {
+      store.putObject("hiding/x/y", ByteBuffer.allocate(0), ObjectMetadata.EMPTY, null).join();
+      assertFailure(
+          "sleep 2; listguard await-converged /hiding", 1, "hidden unindexed-object /hiding/x/");
+      store.deleteObject("hiding/x/y", null).join();
+    }
+  }
+
+  @Test
   void copiesATreeInBothDirections() throws IOException {
     JsonNode usage =
         readJson(
@@ -261,6 +278,20 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
                 stat -c %a rows.csv
                 """))
         .isEqualTo("header\nrow\n600\n");
+  }
+
+  @Test
+  void aDownloadThroughALinkToADescriptorKeepsTheOpenFile() throws IOException {
+    assertThat(
+            readOutput(
+                """
+                echo row | listguard put - /described
+                ln -s /dev/stdout output-link
+                { echo header; listguard get /described output-link; echo end; } > described
+                cat described
+                """))
+        .isEqualTo("header\nrow\nend\n");
+    assertFailure("listguard get /described /dev/fd/7 7< described", 1, "not open for writing");
   }
 
   @Test
