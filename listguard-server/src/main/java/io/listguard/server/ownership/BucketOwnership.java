@@ -234,7 +234,7 @@ public final class BucketOwnership {
   }
 
   private CompletableFuture<Void> requireOwnerOrAcquirable(Listing listing) {
-    if (confirmed && listing.own().isPresent()) {
+    if (confirmed && listing.own().isPresent() && listing.others().isEmpty()) {
       return completedFuture(null);
     }
     return readRows()
@@ -247,15 +247,25 @@ public final class BucketOwnership {
                 return requireNoForeignStagingObject(rows)
                     .thenCompose(unused -> recordLocation(listing));
               }
-              if (listing.own().isPresent()) {
-                return recordLocation(listing).thenRun(() -> confirmed = true);
+              if (confirmationRow.value().equals(REPLACED)) {
+                return recordReplacement(listing, confirmationRow);
               }
-              return confirmationRow.value().equals(REPLACED)
-                  ? recordReplacement(listing, confirmationRow)
+              return listing.own().isPresent()
+                  ? requireNoSuccessor(listing, confirmationRow)
                   : locations
                       .readLocations()
                       .thenCompose(known -> checkMissingObject(listing, confirmationRow, known));
             });
+  }
+
+  /** An operator may write an object at a replaced cluster's key, to restore its backup. */
+  private CompletableFuture<Void> requireNoSuccessor(Listing listing, StoredRow confirmationRow) {
+    return Futures.filterAll(listing.others(), objects::isSuccessor)
+        .thenCompose(
+            successors ->
+                successors.isEmpty()
+                    ? recordLocation(listing).thenRun(() -> confirmed = true)
+                    : recordReplacement(listing, confirmationRow));
   }
 
   private CompletableFuture<Void> checkMissingObject(
@@ -311,8 +321,9 @@ public final class BucketOwnership {
 
   /** The row keeps this cluster stopped even if the new owner's object disappears. */
   private CompletableFuture<Void> recordReplacement(Listing listing, StoredRow confirmationRow) {
+    confirmed = false;
     RequestException refusal =
-        listing.isEmpty()
+        listing.others().isEmpty()
             ? recordConflict(
                 ErrorCode.PRECONDITION_FAILED,
                 "Another ListGuard cluster took this bucket over, and its ownership object is missing. If that cluster is gone for good, run `listguard restore` or `listguard recover` on a new cluster")

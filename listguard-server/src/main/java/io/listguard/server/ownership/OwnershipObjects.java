@@ -11,6 +11,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.OwnershipTerms;
@@ -198,6 +199,19 @@ public record OwnershipObjects(
                     .map(head -> head.metadata().userMetadata().get(START_METADATA_NAME))
                     .map(Longs::tryParse)
                     .orElse(0L));
+  }
+
+  /** Returns whether {@code other} can be read, and names this cluster as a predecessor. */
+  CompletableFuture<Boolean> isSuccessor(ObjectSummary other) {
+    return Futures.recover(
+        readTerms(other)
+            .thenApply(
+                terms ->
+                    terms.stream()
+                        .anyMatch(
+                            found -> found.getPredecessorsList().contains(config.incarnation()))),
+        ObjectStoreException.class,
+        failure -> completedFuture(false));
   }
 
   CompletableFuture<Boolean> hasStagingObject() {

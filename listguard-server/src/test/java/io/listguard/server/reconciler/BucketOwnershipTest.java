@@ -178,6 +178,31 @@ class BucketOwnershipTest {
     assertThat(fixture.bucket.getContents()).containsOnlyKeys("file");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedOwnerStaysStoppedWhenAnObjectIsWrittenAtItsKey(boolean missedTakeover)
+      throws IOException {
+    var oldCluster = startOwner(Map.of(GRACE, "3s"));
+    fixture.disconnectedIncarnation = missedTakeover ? INCARNATION : 0;
+    fixture.startEmptyCluster(2);
+    Restore.recoverFromBucket(connection, difference -> {});
+    fixture.world.runFor(LAG.multipliedBy(3));
+    if (!missedTakeover) {
+      fixture.killCluster();
+      fixture.bucket.deleteObject(BucketOwnership.PREFIX + 2);
+    }
+    fixture.bucket.putObject(OWNERSHIP_KEY, "");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.disconnectedIncarnation = 0;
+    fixture.world.runFor(LAG.multipliedBy(5));
+
+    for (int nodeId : SimulatedCluster.NODE_IDS) {
+      Reconciler node = oldCluster.getNode(nodeId).services().reconciler();
+      assertThatThrownBy(() -> fixture.world.await(node.checkBucketOwnership()))
+          .hasMessageContaining("Another ListGuard cluster");
+    }
+  }
+
   @Test
   void aNodeWithAnotherLocationServesOnlyIfTheOwnershipObjectIsThere() {
     startOwner(Map.of());
