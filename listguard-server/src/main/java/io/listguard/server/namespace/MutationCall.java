@@ -15,6 +15,7 @@ import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Reservation;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
@@ -117,7 +118,11 @@ final class MutationCall {
     }
     CompletableFuture<Long> caughtUp = index.catchUpTo(newest);
     CompletableFuture<Response> firstAttempt =
-        isLargeBatch || isUsuallyRefused() || isMarkerDelete() || guard != null
+        isLargeBatch
+                || isUsuallyRefused()
+                || isMarkerDelete()
+                || mayAdoptBeforeRefusal()
+                || guard != null
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
@@ -149,6 +154,15 @@ final class MutationCall {
   private boolean isMarkerDelete() {
     return steps.get(0) instanceof MutationStep.Deletion step
         && step.request().getMarkerPolicy() == Delete.MarkerPolicy.ANY_MARKER;
+  }
+
+  /**
+   * A stale plan would adopt one operand from the store although another has since been removed.
+   */
+  private boolean mayAdoptBeforeRefusal() {
+    return operands.size() > 1
+        && operands.stream()
+            .anyMatch(operand -> DirectoryIds.isBacked(operand.handle().getDirectoryId()));
   }
 
   private CompletableFuture<Response> retryConflicts(CompletableFuture<Response> attempt) {

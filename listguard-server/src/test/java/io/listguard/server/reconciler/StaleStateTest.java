@@ -9,11 +9,13 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.protocol.wire.UploadLease;
@@ -114,6 +116,31 @@ class StaleStateTest {
 
       assertThat(fixture.listKeys()).doesNotContain("d" + round + "/");
     }
+  }
+
+  @Test
+  void refusedRenameOfADeletedFileAdoptsNoDestination() {
+    fixture.createDirectory("/output");
+    for (int round = 0; round < 30; round++) {
+      fixture.putFile("/output/file", "");
+      var rename =
+          Rename.newBuilder()
+              .setSource(fixture.resolveTarget("/output/file"))
+              .setDestination(fixture.resolveTarget("/table/a/1"))
+              .setOverwrite(true);
+      fixture.world.runFor(Duration.ofSeconds(1));
+      fixture.deletePath("/output/file");
+
+      var result = sendOnce(round % 3, MutationRequest.newBuilder().setRename(rename));
+      assertThatThrownBy(() -> fixture.world.await(result)).hasMessageContaining("No such file");
+    }
+
+    assertThat(
+            fixture
+                .sendOverlay(OverlayRequest.newBuilder().setExplain("/table/a/1"))
+                .getExplanation()
+                .getIndexState())
+        .isEqualTo(Explanation.IndexState.UNINDEXED);
   }
 
   @Test
