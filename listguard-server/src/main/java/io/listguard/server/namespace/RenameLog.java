@@ -1,8 +1,9 @@
 package io.listguard.server.namespace;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.coordinator.Index;
@@ -12,10 +13,10 @@ import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * The renames within the history horizon. Each is a write of nothing to a name of a reserved
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 record RenameLog(Index index) {
   /** No key contains it. */
   private static final String SEPARATOR = "//";
+
+  private static final int MAX_LOGGED_PATHS = 16;
 
   /** For each partition count, the directory whose shard is in each partition that has one. */
   private static final Map<Integer, Map<Integer, Long>> DIRECTORY_IDS = new ConcurrentHashMap<>();
@@ -42,31 +45,25 @@ record RenameLog(Index index) {
         });
   }
 
-  /** Logs the moves among {@code steps} as one, between their common ancestors. */
+  /** Logs the paths of the moves among {@code steps}, or their ancestors if there are many. */
   void recordMoves(Transaction transaction, int partition, List<MutationStep> steps) {
-    List<MutationStep.Move> moves =
-        ImmutableList.copyOf(Iterables.filter(steps, MutationStep.Move.class));
-    String name =
-        findCommonKey(moves.stream().map(move -> move.source().path()))
-            + SEPARATOR
-            + findCommonKey(moves.stream().map(move -> move.destination().path()));
+    Set<NamespacePath> paths =
+        steps.stream()
+            .filter(MutationStep.Move.class::isInstance)
+            .flatMap(step -> step.getOperands().stream())
+            .map(MutationInputs.Operand::path)
+            .collect(toImmutableSet());
+    while (paths.size() > MAX_LOGGED_PATHS) {
+      int maxDepth = paths.stream().mapToInt(path -> path.getNames().size()).max().orElseThrow();
+      paths =
+          paths.stream()
+              .map(path -> path.getNames().size() == maxDepth ? path.getParent() : path)
+              .collect(toImmutableSet());
+    }
     transaction.clearSlot(
         new SlotKey(
-            getDirectoryIds().getOrDefault(partition, (long) DirectoryIds.FIRST_RENAME_LOG), name));
-  }
-
-  private static String findCommonKey(Stream<NamespacePath> paths) {
-    return paths
-        .reduce(
-            (first, second) -> {
-              NamespacePath ancestor = first;
-              while (!second.startsWith(ancestor)) {
-                ancestor = ancestor.getParent();
-              }
-              return ancestor;
-            })
-        .orElseThrow()
-        .toKey();
+            getDirectoryIds().getOrDefault(partition, (long) DirectoryIds.FIRST_RENAME_LOG),
+            paths.stream().map(NamespacePath::toKey).collect(joining(SEPARATOR))));
   }
 
   /** Returns the source and destination keys, or fails with {@code SNAPSHOT_EXPIRED}. */

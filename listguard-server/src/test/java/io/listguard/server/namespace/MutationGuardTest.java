@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.KeyChange;
+import io.listguard.protocol.wire.MutationBatch;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.PageEnd;
@@ -24,6 +25,7 @@ import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.testing.KnownIssue;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,6 +217,30 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     assertThat(catchThrowable(() -> world.await(ends.checkEnd(end))))
         .as("page after a long pause")
         .isNotNull();
+  }
+
+  @Test
+  void batchInSiblingDirectoriesCrossesNoPageEnd() {
+    List.of("/a/c", "/a/c/staging").forEach(this::createDirectory);
+    var batch = MutationBatch.newBuilder();
+    for (int i = 0; i <= 40; i++) {
+      String source = "/a/c/staging/" + i;
+      commitFile(source, FileEntry.newBuilder());
+      batch
+          .addRenamesBuilder()
+          .setSource(resolveTarget(source))
+          .setDestination(resolveTarget(i == 0 ? "/a/marker" : "/a/c/" + i));
+    }
+    renewGuard();
+    var ends = new PageEnds(index);
+    var end = PageEnd.newBuilder().setSnapshotTimestamp(guard.getUnchangedSince());
+    PageEnd unaffected = end.setPrefix("a/b/").setLastKey("a/b/file").build();
+    PageEnd crossed = end.setPrefix("a/c/").setLastKey("a/c/last").build();
+    List.of(unaffected, crossed).forEach(pageEnd -> world.await(ends.recordEnd(pageEnd)));
+    applyMutation(MutationRequest.newBuilder().setBatch(batch));
+
+    world.await(ends.checkEnd(unaffected));
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> world.await(ends.checkEnd(crossed)));
   }
 
   private void renewGuard() {
