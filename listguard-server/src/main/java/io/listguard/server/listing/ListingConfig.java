@@ -30,7 +30,7 @@ public record ListingConfig(
           1_000_000,
           1,
           100_000_000,
-          "A directory with more keys than this in the store can be listed only after an import.");
+          "A merged directory with more keys than this in the store is read sequentially, 2,000 keys at a time. Keep it above 3,000.");
 
   public static final List<Setting<?>> SETTINGS = List.of(CACHE_SIZE, MAX_MERGED_KEYS);
 

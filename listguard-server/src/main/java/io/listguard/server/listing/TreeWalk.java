@@ -156,6 +156,7 @@ final class TreeWalk {
         // The rest of a merged directory is in memory, and another node would ask the store again.
         boolean buffered =
             frame.contents instanceof PathContents.Merged
+                && !frame.exceedsKeyLimit
                 && (child.directory() == null || !query.recursive());
         if ((expired && !buffered) || query.isPageFull(writer)) {
           truncated = true;
@@ -243,6 +244,12 @@ final class TreeWalk {
     private final Deque<CompletableFuture<Frame>> subdirectories = new ArrayDeque<>();
     private KeyRange range;
     private int windowCount;
+
+    /**
+     * Whether the store has too many keys here to hold in memory, so that only windows are read.
+     */
+    private boolean exceedsKeyLimit;
+
     private PathContents contents = new PathContents.Absent();
     private Location location = new Location.Absent(/* underFile= */ false);
 
@@ -275,14 +282,30 @@ final class TreeWalk {
 
     CompletableFuture<Frame> openLocation(Location pathLocation, boolean prefetch) {
       requestedLocation = pathLocation;
-      if (windowed && windowCount++ < MAX_WINDOWS_PER_DIRECTORY) {
-        return readContents(pathLocation, Math.min(getScanLimit(), MAX_WINDOW_SIZE))
-            .thenApply(this::acceptContents);
+      if (exceedsKeyLimit || (windowed && windowCount++ < MAX_WINDOWS_PER_DIRECTORY)) {
+        return readWindow(pathLocation).thenApply(this::acceptContents);
       }
       return (prefetch
               ? readContents(pathLocation, MAX_WINDOW_SIZE).thenApply(this::discardPartialWindow)
-              : readContents(pathLocation, MergedReader.NO_WINDOW))
+              : readWholeOrWindow(pathLocation))
           .thenApply(this::acceptContents);
+    }
+
+    private CompletableFuture<PathContents> readWindow(Location pathLocation) {
+      return readContents(pathLocation, Math.min(getScanLimit(), MAX_WINDOW_SIZE));
+    }
+
+    private CompletableFuture<PathContents> readWholeOrWindow(Location pathLocation) {
+      return Futures.recover(
+          readContents(pathLocation, MergedReader.NO_WINDOW),
+          RequestException.class,
+          failure -> {
+            if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+              throw failure;
+            }
+            exceedsKeyLimit = true;
+            return readWindow(pathLocation);
+          });
     }
 
     private CompletableFuture<PathContents> readContents(Location pathLocation, int windowSize) {

@@ -2,7 +2,6 @@ package io.listguard.server.listing;
 
 import static io.listguard.server.listing.ListingFixture.decodeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -251,16 +250,6 @@ class ListingServiceTest {
   }
 
   @Test
-  @KnownIssue(id = "K22", failure = "run 'listguard import'")
-  void listsTheFirstPageOfAMergedDirectoryAboveTheKeyLimit() {
-    IntStream.rangeClosed(0, ListingFixture.MAX_MERGED_KEYS)
-        .forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
-
-    assertThatCode(() -> fixture.awaitList(request.setPath("/old").setLimit(10)))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
   @KnownIssue(id = "K24", failure = "the history of other directories")
   void pagedListingRetainsOnlyItsOwnHistory() {
     fixture.createDirectory("/other");
@@ -289,16 +278,26 @@ class ListingServiceTest {
   }
 
   @Test
-  void refusesMergedDirectoryAboveKeyLimit() {
-    for (int i = 0; i <= ListingFixture.MAX_MERGED_KEYS; i++) {
-      fixture.bucket.put("old/" + formatName(i), 1L);
-    }
-    request.setPath("/old");
-    // Refused listings must return their share of the memory limit.
-    for (int i = 0; i < 10; i++) {
-      assertRefusal(request, ErrorCode.LIMIT_EXCEEDED, "import");
-    }
-    assertThat(decodeEntries(fixture.awaitList(request.setNamePrefix("part-0001")))).hasSize(10);
+  void listsOneSnapshotOfAMergedDirectoryAboveTheKeyLimit() {
+    List<String> names =
+        IntStream.range(0, 2 * ListingFixture.MAX_MERGED_KEYS)
+            .mapToObj(ListingServiceTest::formatName)
+            .toList();
+    names.forEach(name -> fixture.bucket.put("old/" + name, 1L));
+    fixture.deletePath("/old/" + names.get(0));
+    request.setPath("/old").setLimit(700);
+
+    // Each page may reach another node, whose full read must return its share of the memory limit.
+    List<String> listedNames = new ArrayList<>();
+    int deletedIndex = names.size();
+    do {
+      var page = fixture.awaitList(request);
+      decodeEntries(page).forEach(entry -> listedNames.add(entry.name()));
+      request.setContinuationToken(page.message().getContinuationToken());
+      fixture.deletePath("/old/" + names.get(--deletedIndex));
+    } while (!request.getContinuationToken().isEmpty());
+
+    assertThat(listedNames).isEqualTo(names.subList(1, names.size()));
   }
 
   @Test
