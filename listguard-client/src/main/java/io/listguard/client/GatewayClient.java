@@ -32,6 +32,12 @@ public final class GatewayClient {
   }
 
   static void addGuard(Request.Builder request, Supplier<MutationGuard> guards) {
+    if (request.getOverlay().hasDeleteUnlisted()) {
+      request
+          .getOverlayBuilder()
+          .getDeleteUnlistedBuilder()
+          .setRetryToken(guards.get().getRetryToken());
+    }
     if (!request.hasMutation()) {
       return;
     }

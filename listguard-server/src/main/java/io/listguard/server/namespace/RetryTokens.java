@@ -1,5 +1,7 @@
 package io.listguard.server.namespace;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.wire.GatewayResponse;
 import io.listguard.protocol.wire.Response;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -41,6 +44,37 @@ public record RetryTokens(Index index) {
                             Rows.parse(Response.parser(), row.value())
                                 .getGateway()
                                 .getAppliedEtag()));
+  }
+
+  /**
+   * Runs {@code delete} unless {@code token} is applied, and applies it unless the result is true,
+   * which means that a mutation follows. A {@code token} of 0 is never applied.
+   */
+  public CompletableFuture<Boolean> runUnlistedDelete(
+      long token, Supplier<CompletableFuture<Boolean>> delete) {
+    if (token == 0) {
+      return delete.get();
+    }
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> findEtag(token, timestamp))
+        .thenCompose(
+            applied ->
+                applied.isPresent()
+                    ? completedFuture(false)
+                    : delete
+                        .get()
+                        .thenCompose(
+                            found ->
+                                found
+                                    ? completedFuture(true)
+                                    : commitToken(token).thenApply(unused -> false)));
+  }
+
+  private CompletableFuture<Long> commitToken(long token) {
+    Transaction transaction = index.beginTransaction();
+    recordToken(transaction, token, "", index.getLatestTimestamp());
+    return transaction.commit();
   }
 
   /** Makes {@code transaction} the only one that commits with {@code token}. */

@@ -11,6 +11,7 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
+import io.listguard.server.namespace.RetryTokens;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreTime;
 import java.util.ArrayList;
@@ -33,7 +34,13 @@ public record UnlistedDeleter(
   public CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete request, boolean fromGateway) {
     return getLatestSecond()
         .thenCompose(
-            second -> deleteUpTo(request, Math.min(second, request.getEpochSecond()), fromGateway));
+            second ->
+                new RetryTokens(namespace.getIndex())
+                    .runUnlistedDelete(
+                        request.getRetryToken(),
+                        () ->
+                            deleteUpTo(
+                                request, Math.min(second, request.getEpochSecond()), fromGateway)));
   }
 
   /**
