@@ -103,6 +103,8 @@ final class ClusterCommand {
       },
       footer = "%nExample:%n  listguard cluster start --directory /tmp/cluster --max-lag 2s")
   static final class Start extends NewClusterCommand {
+    private static final String CLOCK_MARGIN_KEY = "reconciler.clock-margin";
+
     @Spec CommandSpec spec = CommandSpec.create();
 
     @Option(names = "--index-nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -129,6 +131,10 @@ final class ClusterCommand {
       if (storeNodeCount == 0 && !LocalCluster.exists(directory)) {
         StoreCommand.checkStore(
             S3Config.fromSettings(Settings.of("--set", overrides)), maxLag, /* quick= */ true);
+      }
+      if (storeNodeCount > 0 && !LocalCluster.exists(directory)) {
+        // The simulator's nodes share this machine's clock.
+        builder.set(CLOCK_MARGIN_KEY, overrides.getOrDefault(CLOCK_MARGIN_KEY, "100ms"));
       }
       LocalCluster cluster =
           builder
