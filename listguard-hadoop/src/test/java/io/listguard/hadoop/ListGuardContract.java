@@ -45,6 +45,7 @@ class ListGuardContract extends AbstractFSContract {
 
   @Override
   public Path getTestPath() {
-    return new Path("/contract");
+    // The delete of a top-level path, which ends each test, would wait for the store's clock.
+    return new Path("/contract/test");
   }
 }

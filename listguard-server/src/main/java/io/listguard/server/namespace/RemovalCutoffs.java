@@ -1,14 +1,9 @@
 package io.listguard.server.namespace;
 
 import io.listguard.common.Futures;
-import io.listguard.protocol.NamespacePath;
-import io.listguard.protocol.wire.Entry;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,43 +13,15 @@ import java.util.concurrent.CompletableFuture;
 record RemovalCutoffs(Index index) {
   /** Returns whether {@code steps} remove a name from a directory that may have direct writers. */
   CompletableFuture<Boolean> needsReturnDelay(List<MutationStep> steps, long timestamp) {
-    Map<Long, List<String>> namesByParent = new TreeMap<>();
-    for (MutationStep step : steps) {
-      MutationInputs.Operand removed = step.getOperands().get(0);
-      long parentId = removed.handle().getDirectoryId();
-      if ((step instanceof MutationStep.Deletion || step instanceof MutationStep.Move)
-          && DirectoryIds.isBacked(parentId)) {
-        namesByParent
-            .computeIfAbsent(parentId, unused -> new ArrayList<>())
-            .add(removed.path().getName());
-      }
-    }
-    return Futures.mapAll(
-            namesByParent.entrySet(),
-            parent -> mayHaveDirectWriters(parent.getKey(), parent.getValue(), timestamp))
+    List<Long> parentIds =
+        steps.stream()
+            .filter(
+                step -> step instanceof MutationStep.Deletion || step instanceof MutationStep.Move)
+            .map(step -> step.getOperands().get(0).handle().getDirectoryId())
+            .filter(DirectoryIds::isBacked)
+            .distinct()
+            .toList();
+    return Futures.mapAll(parentIds, id -> index.getDirectories().isMerged(id, timestamp))
         .thenApply(results -> results.contains(true));
-  }
-
-  /** The root is merged in every cluster, so there only an entry from the store counts. */
-  private CompletableFuture<Boolean> mayHaveDirectWriters(
-      long directoryId, List<String> names, long timestamp) {
-    return directoryId == DirectoryIds.ROOT
-        ? index
-            .getDirectories()
-            .getSlots(directoryId, names, timestamp, timestamp)
-            .thenApply(
-                read ->
-                    read.merged()
-                        && read.slots().stream()
-                            .anyMatch(named -> isFromStore(named.getSlot().getEntry())))
-        : index.getDirectories().isMerged(directoryId, timestamp);
-  }
-
-  private static boolean isFromStore(Entry entry) {
-    String key = entry.getFile().getObjectKey();
-    return DirectoryIds.isBacked(entry.getDirectory().getDirectoryId())
-        || (!key.isEmpty()
-            && !key.startsWith(NamespacePath.RESERVED_NAME + "/")
-            && entry.getFile().getCopyEpochSecond() == 0);
   }
 }

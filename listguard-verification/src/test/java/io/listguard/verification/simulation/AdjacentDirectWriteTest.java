@@ -64,7 +64,6 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11", failure = "the later write")
   void deleteOfAClientsTopLevelDirectoryHidesNoLaterWrite() {
     world.await(client.createDirectoryAsync("/output"));
     world.await(client.deleteAsync("/output", DeleteMode.RECURSIVE));

@@ -200,7 +200,7 @@ final class VersionModel {
   private boolean waitsForCutoff(RecordedCall call, String path) {
     return call.outcome() == Outcome.APPLIED
         && (call.request().kind() == Kind.RENAME || call.request().kind() == Kind.DELETE)
-        && !mayBeIndexed(path.contains("/") ? path.substring(0, path.lastIndexOf('/')) : path);
+        && !mayBeIndexed(path.contains("/") ? path.substring(0, path.lastIndexOf('/')) : "");
   }
 
   private void addClientVersion(RecordedCall call, ObjectVersion version) {
