@@ -15,6 +15,7 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
+import io.listguard.protocol.wire.Response;
 import io.listguard.server.IndexServices;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.index.common.PeerTransport;
@@ -60,6 +61,7 @@ final class Deployment {
   private final List<SimpleMeterRegistry> registries = new ArrayList<>();
   private final Settings settings;
   private IntUnaryOperator partitionRoute = IntUnaryOperator.identity();
+  private boolean skipsReturnDelays;
 
   Deployment(
       SimulatedScheduler world,
@@ -98,6 +100,8 @@ final class Deployment {
             parameters.lag(),
             parameters.longestRequest(),
             parameters.toNodeSettings());
+    // A late return would stretch the races, and let the checker accept more orders of the calls.
+    deployment.skipsReturnDelays = parameters.profile() != Parameters.Profile.DIRECT_WRITERS;
     bucket.setMaxPageSize(parameters.maxPageSize());
     // The reconciler starts one lag bound after the cluster.
     world.runFor(parameters.lag().plusSeconds(3));
@@ -112,6 +116,14 @@ final class Deployment {
   /** {@code route} maps the node that a partition request is for to the node that receives it. */
   void setPartitionRoute(IntUnaryOperator route) {
     partitionRoute = route;
+  }
+
+  private MessageLite adjustReply(MessageLite reply) {
+    return skipsReturnDelays && reply instanceof Response response && response.hasMutation()
+        ? response.toBuilder()
+            .setMutation(response.getMutation().toBuilder().clearReturnDelaySeconds())
+            .build()
+        : reply;
   }
 
   private SimulatedCluster.Node<RequestHandler> startNode(
@@ -228,7 +240,8 @@ final class Deployment {
           .thenApply(
               reply ->
                   new RpcMessage<>(
-                      Rows.parse(replyParser, reply.message().toByteString()),
+                      Rows.parse(
+                          replyParser, deployment.adjustReply(reply.message()).toByteString()),
                       reply.attachments().stream().map(SimulatedChannel::copyToHeap).toList()));
     }
 

@@ -14,6 +14,7 @@ import io.listguard.server.index.proto.SequencerRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.SimulatedGroup;
 import io.listguard.verification.history.Call;
+import io.listguard.verification.history.Content;
 import io.listguard.verification.history.Result;
 import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
@@ -89,7 +90,7 @@ record IndexRaces(RaceDriver driver) {
 
   private Gate suspendRenameBeforeCommit() {
     driver.assignLeaders(1, 1);
-    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    createResolvedDirectory(driver.paths.get(0));
     return driver.suspendCalls(
         COMMIT, new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
   }
@@ -134,7 +135,7 @@ record IndexRaces(RaceDriver driver) {
     String source = driver.paths.get(0);
     String destination = driver.paths.get(1);
     driver.assignLeaders(CLIENT_NODE, 1);
-    driver.runCalls(new Call.CreateDirectory(source));
+    createResolvedDirectory(source);
     Gate resolution = driver.suspendCalls(RESOLVE, new Call.Rename(source, destination, false));
     Gate registration = driver.gates.delayAll(REGISTER_TERM::equals);
     driver.movePartitions(2);
@@ -164,7 +165,7 @@ record IndexRaces(RaceDriver driver) {
   void crashWithUnloggedCommits() {
     Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY + (driver.takeVariantBit() ? 1 : 0));
     Gate earlierCommit = suspendRenameBeforeCommit();
-    driver.runCalls(new Call.CreateDirectory(driver.paths.get(2)));
+    writeInOnePartition();
     Gate resolutions = driver.suspendCalls(RESOLVE, renames);
     Gate earlierResolution = driver.gates.delayAll(RESOLVE::equals);
     earlierCommit.releaseMessages();
@@ -181,7 +182,7 @@ record IndexRaces(RaceDriver driver) {
   void delayRegistration() {
     Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY);
     driver.assignLeaders(CLIENT_NODE, 1);
-    driver.runCalls(new Call.CreateDirectory(driver.paths.get(0)));
+    createResolvedDirectory(driver.paths.get(0));
     Gate resolutions = driver.gates.delayAll(OUTCOME_MESSAGES::contains);
     driver.startCalls(new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
     driver.awaitCalls();
@@ -190,7 +191,7 @@ record IndexRaces(RaceDriver driver) {
     driver.movePartitions(1);
     driver.awaitMessages(registration);
     driver.movePartitions(2);
-    driver.runCalls(new Call.CreateDirectory(driver.paths.get(2)));
+    writeInOnePartition();
     driver.startCalls(renames);
     driver.awaitRoundTrips();
     registration.releaseMessages();
@@ -198,6 +199,17 @@ record IndexRaces(RaceDriver driver) {
     read.releaseMessages();
     driver.awaitRoundTrips();
     resolutions.releaseMessages();
+  }
+
+  /** A creation in a merged directory is a two-phase commit, whose resolution follows its reply. */
+  private void createResolvedDirectory(String path) {
+    driver.runCalls(new Call.CreateDirectory(path));
+    driver.awaitRoundTrips();
+  }
+
+  /** The name is no prefix of another, whose lookup would wait for a delayed resolution. */
+  private void writeInOnePartition() {
+    driver.runCalls(new Call.Put("/written", new Content(0, 0), /* overwrite= */ true));
   }
 
   /** Creates {@code count} directories in the root, and returns a rename of each. */
@@ -258,7 +270,7 @@ record IndexRaces(RaceDriver driver) {
     String source = driver.paths.get(0);
     String destination = driver.paths.get(1);
     driver.assignLeaders(1, 1);
-    driver.runCalls(new Call.CreateDirectory(source));
+    createResolvedDirectory(source);
     // An isolation between two election rounds leaves the node its partitions.
     Duration interval = SimulatedCluster.ELECTION_INTERVAL;
     driver.world.runFor(interval.minusNanos(driver.world.nanoTime() % interval.toNanos() - 1));

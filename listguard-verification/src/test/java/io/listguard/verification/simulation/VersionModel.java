@@ -99,7 +99,20 @@ final class VersionModel {
                 isUnder(stripSlash(key), closed.directory())
                     && closed.startNanos() + WINDOW_NANOS < writeNanos
                     && closed.startNanos() < startNanos
-                    && endNanos < closed.endNanos());
+                    && endNanos < closed.endNanos()
+                    && !mayHaveEarlierVersion(key, closed, startNanos, endNanos));
+  }
+
+  /** The entry of a write that preceded its directory follows a direct overwrite, as any other. */
+  private boolean mayHaveEarlierVersion(
+      String key, ClosedDirectory closed, long startNanos, long endNanos) {
+    return statesById.values().stream()
+        .anyMatch(
+            state ->
+                state.version.direct()
+                    && state.version.key().equals(key)
+                    && state.version.writeNanos() <= closed.startNanos() + WINDOW_NANOS
+                    && state.mayHaveKey(key::equals, startNanos, endNanos));
   }
 
   private void addDirectVersion(ObjectVersion version) {
