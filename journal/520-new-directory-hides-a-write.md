@@ -22,7 +22,8 @@ No deleted file can be added:
 
 **Tests.** In `AdjacentDirectWriteTest`, the nine cases of `newDirectory...` and `renamedDirectoryHidesNoEarlierWriteAtItsDestination` failed without the fix.
 The simulation's model now requires such a write to be listed, unless a later call removes something in its tree. In exchange it allows a write of the 3.5 s after the creation to show, since its date can be the same.
-For that reason `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one case of `DirectWriterTest`, wait that long before the write that must stay hidden.
+A direct overwrite of such a file may show too, which the model first missed in 1 of 9,000 seeds.
+Because of that window, `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one case of `DirectWriterTest`, wait that long before the write that must stay hidden.
 
 **Cost.** One more row in partition 0 for each such call, which makes a creation a two-phase commit, and one LIST for each 1,000 objects under the path. Paths under `reconciler.exclusive-paths` have neither. Latency was not measured.
 

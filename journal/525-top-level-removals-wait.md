@@ -8,6 +8,8 @@ It was the remainder of entry 440. A producer's write within 2 s after such a de
 
 **Test.** `AdjacentDirectWriteTest.deleteOfAClientsTopLevelDirectoryHidesNoLaterWrite` failed without the fix. Hadoop's contract tests now run one level deeper, because each ends with a delete of its directory.
 
+Outside the direct-writer profile the simulated clients skip the wait, which would stretch the races and let the checker accept more orders.
+
 **Cost.** About 3 s for each delete or rename of a top-level path, also for a gateway's removal of an emptied top-level directory, until `/` is imported.
 
 ## No exact rule waits less than twice the clock margin
