@@ -1,6 +1,6 @@
 # A producer's marker does not follow a rename while a claim owns its key
 
-**ID.** simulation 1, open. Found by simulation seed 22679 at 6ecd91e.
+**ID.** simulation 1, fixed in entry 503. Found by simulation seed 22679 at 6ecd91e.
 
 **How it showed.** A producer wrote the marker `a/c/` with content just after a client had deleted the directory's last file. After the rename of `a` to `a.b`, the marker stayed at `a/c/`, and `a.b/c/` got an empty one.
 

@@ -2,8 +2,9 @@
 
 **Bug.** The rest of K3 (entry 443): the files of a renamed directory, a file that is renamed twice, and files in imported directories.
 An independent tester (a model) then found core-b 2: a file that was renamed once to a temporary name lost its fallback copy before the temporary copy delay had passed.
+The same tester found that a directory's split dropped the copy's claim (core-b 4), and that a copy which LIST showed late was deleted (core-b 6).
 
-**Cause.** Only an entry could have a fallback copy. Its claim named one slot version, so any later rename discarded it, and so did a fixed timeout.
+**Cause.** Only an entry could have a fallback copy. Its claim named one slot version, so it conflicted with a split, and any later rename discarded it. So did a fixed timeout, and a LIST without it.
 
 **Fix.** A fallback copy now belongs to a version of a key, and has a row under that key.
 

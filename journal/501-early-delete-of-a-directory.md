@@ -10,7 +10,9 @@
 - A client's own file in a merged directory below the root is deleted before the reply too.
 - No DELETE is sent for a producer's object that the settled listing no longer shows.
 
-**A failed attempt.** The first version wrote the tombstone without the entry. Five of about 190 simulation seeds then failed: a listing with an earlier snapshot counts a name as present only if its first later write adopted it.
+**Failed attempts.** The first version wrote the tombstone without the entry. Five of about 190 simulation seeds then failed: a listing with an earlier snapshot counts a name as present only if its first later write adopted it.
+
+The second version stopped at the directory's split, and left 1,502 of 2,500 objects to the late DELETE. A page now repeats what conflicts (`recursiveDeleteContinuesAfterASplit`).
 
 **What cannot be fixed** on a store without conditions. Entry 414 proves that a request after the reply can destroy a later write. These requests cannot precede the reply either:
 

@@ -259,8 +259,33 @@ public final class Overlay {
     DirectoryEntry entry = found.directory().entry().getDirectory();
     return entry.getMarkerState() == MarkerState.UNMARKED
             && DirectoryIds.isBacked(entry.getDirectoryId())
-        ? listener.hasProtectedMarker(found.directory(), Removal.Kind.EMPTIED_PARENT, timestamp)
+        ? listener
+            .hasProtectedMarker(found.directory(), Removal.Kind.EMPTIED_PARENT, timestamp)
+            .thenCompose(
+                marked -> marked ? completedFuture(true) : hadAdoptedMarker(found.directory()))
         : completedFuture(entry.getMarkerState() == MarkerState.MARKED);
+  }
+
+  /**
+   * The row of a marker has no history, and a rename releases it after the directory's entry has
+   * recorded it. So this reads the current entry, by its cached path unless that has changed.
+   */
+  private CompletableFuture<Boolean> hadAdoptedMarker(IndexedDirectory directory) {
+    return index
+        .takeTimestamp()
+        .thenCompose(
+            now ->
+                paths
+                    .locate(directory.path(), now)
+                    .thenCompose(
+                        location ->
+                            location instanceof Location.Directory found
+                                    && found.directory().getId() == directory.getId()
+                                ? completedFuture(Optional.of(found.directory()))
+                                : paths.findDirectory(directory.getId(), now)))
+        .thenApply(
+            current ->
+                current.isPresent() && current.get().entry().getDirectory().getHadAdoptedMarker());
   }
 
   private CompletableFuture<Boolean> scanForEmptiness(IndexedDirectory directory, long timestamp) {

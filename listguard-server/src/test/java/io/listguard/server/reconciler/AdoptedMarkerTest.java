@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
@@ -84,6 +85,29 @@ class AdoptedMarkerTest {
     fixture.renamePath("/a", "/b");
 
     fixture.assertConvergesTo(Map.of("b/c/", "content"));
+  }
+
+  @Test
+  void laterPageKeepsTheMarkerOfARenamedDirectory() {
+    addDirectory("");
+    fixture.bucket.putObject("a", "a");
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    fixture.renamePath("/t", "/u");
+    var request = ListRequest.newBuilder().setPath("/").setRecursive(true).setMarkers(true);
+    var token =
+        fixture
+            .awaitCall(node -> node.listings().list(request.clone().setLimit(1).build()))
+            .message()
+            .getContinuationToken();
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(4));
+
+    var page =
+        fixture.awaitCall(
+            node -> node.listings().list(request.setContinuationToken(token).build()));
+
+    assertThat(ReconcilerFixture.decodeEntries(page))
+        .map(entry -> entry.toKey())
+        .containsExactly("u/d/", "u/d/f", "u/kept");
   }
 
   @ParameterizedTest

@@ -7,15 +7,19 @@ import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.RequestId;
+import io.listguard.protocol.wire.Target;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.testing.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,5 +251,58 @@ class DirectWriteLossTest {
     fixture.deletePath("/d/f");
 
     assertThat(bucket.getContents()).as("the bytes that open readers need").containsValue("open");
+  }
+
+  @Test
+  void recursiveDeleteContinuesAfterASplit() {
+    IntStream.range(0, 2500).forEach(i -> bucket.putObject("d/" + i, "old"));
+    fixture.world.runFor(LAG.multipliedBy(2));
+
+    fixture.deletePath("/d");
+
+    assertThat(bucket.getControl().listTruth("d/").size()).isZero();
+  }
+
+  @Test
+  void concurrentDeletesPrecedeTheirRepliesAcrossASplit() {
+    IntStream.range(0, 400).forEach(i -> bucket.putObject("many/" + i, "old"));
+    fixture.world.runFor(LAG.multipliedBy(2));
+    Target target = fixture.resolveTarget("/many/0");
+    long timestamp = fixture.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
+    List<CompletableFuture<MutationResponse>> replies = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      MutationRequest request =
+          MutationRequest.newBuilder()
+              .setRequestId(RequestId.newBuilder().setTimestamp(timestamp).setRandomLow(i))
+              .setDelete(Delete.newBuilder().setTarget(target.toBuilder().setPath("/many/" + i)))
+              .build();
+      replies.add(
+          fixture.callWithRetries(
+              node ->
+                  node.namespace()
+                      .mutate(
+                          request,
+                          ReconcilerFixture.PRINCIPAL,
+                          /* fromGateway= */ false,
+                          ReconcilerFixture.CONFLICT_TIMEOUT)));
+      fixture.world.runFor(Duration.ofMillis(4));
+    }
+
+    replies.forEach(fixture.world::await);
+
+    assertThat(bucket.getControl().listTruth("many/").size()).isZero();
+  }
+
+  @Test
+  @KnownIssue(id = "core-b 5", failure = "the renamed file")
+  void renameSoonAfterARollbackTakesAnEarlierOverwrite() {
+    fixture.renamePath("/d", "/e");
+    fixture.renamePath("/e", "/d");
+    fixture.world.runFor(Duration.ofSeconds(3));
+    bucket.putObject("d/f", "new");
+    fixture.renamePath("/d", "/c");
+    fixture.world.runFor(LAG.multipliedBy(15));
+
+    assertThat(bucket.getContents().get("c/f")).as("the renamed file").isEqualTo("new");
   }
 }

@@ -1,5 +1,6 @@
 package io.listguard.verification.history;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.listguard.s3api.S3Operation;
 import io.listguard.simulator.LoggedRequest;
@@ -15,7 +16,8 @@ import java.util.stream.LongStream;
  * Checks lost direct writes against the store's request log. Unless a condition prevents it,
  * ListGuard's DELETE of a deleted file can remove a newer object that it could not see: one written
  * within the lag bound and the longest request before the DELETE, or one that its last check of the
- * key may have missed before a fault delayed the DELETE. Any other loss is a violation.
+ * key may have missed before a fault delayed the DELETE. Any other loss is a violation, and so is
+ * one by a second claim after the store had applied a DELETE.
  */
 public final class DeleteRaceChecker {
   private final Map<String, List<LoggedRequest>> requestsByKey;
@@ -52,8 +54,15 @@ public final class DeleteRaceChecker {
               selectTimes(requests, S3Operation.LIST, S3Operation.HEAD)
                   .filter(millis -> millis <= deleteMillis)
                   .max();
-          if (deleteMillis > settledMillis + longestRequest.toMillis()
-              && checkMillis.orElse(Long.MAX_VALUE) > settledMillis) {
+          long firstDeleteMillis =
+              selectTimes(requests, S3Operation.DELETE).min().orElse(Long.MAX_VALUE);
+          boolean repeatsDelete =
+              firstDeleteMillis < putMillis
+                  && deleteMillis - firstDeleteMillis
+                      > getRequestWindow(lagBound).plus(longestRequest).toMillis();
+          if (repeatsDelete
+              || (deleteMillis > settledMillis + longestRequest.toMillis()
+                  && checkMillis.orElse(Long.MAX_VALUE) > settledMillis)) {
             violations.add(
                 new Violation(
                     Violation.Kind.OBJECT_LOST,
@@ -62,6 +71,11 @@ public final class DeleteRaceChecker {
           }
         });
     return violations;
+  }
+
+  /** Returns how long a claim's first DELETE is valid, with a margin for the store's clock. */
+  private static Duration getRequestWindow(Duration lagBound) {
+    return Comparators.max(Duration.ofSeconds(3), lagBound.dividedBy(6)).plusSeconds(2);
   }
 
   private static LongStream selectTimes(List<LoggedRequest> requests, S3Operation... operations) {

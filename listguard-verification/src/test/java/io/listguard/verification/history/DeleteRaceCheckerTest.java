@@ -21,8 +21,17 @@ class DeleteRaceCheckerTest {
     addRequest(deleteMillis, S3Operation.DELETE, "d/f");
     addRequest(listMillis, S3Operation.LIST, "d/");
     addRequest(10_000, S3Operation.PUT, "d/f");
-    addRequest(5000, S3Operation.DELETE, "d/f");
+    addRequest(9500, S3Operation.DELETE, "d/f");
     assertThat(findViolations()).hasSize(violationCount);
+  }
+
+  @Test
+  void reportsADeleteThatRepeatsAnAppliedOne() {
+    addRequest(5000, S3Operation.DELETE, "d/f");
+    addRequest(10_000, S3Operation.PUT, "d/f");
+    addRequest(11_500, S3Operation.DELETE, "d/f");
+
+    assertThat(findViolations()).hasSize(1);
   }
 
   @Test

@@ -17,13 +17,10 @@ public enum RemovedSafeguard {
   /** Renames and deletes leave no tombstone. */
   TOMBSTONES(new Patch("index.coordinator.Transaction", "putTombstone", "clearSlot($1); return;")),
 
-  /** A tombstone is pruned without checking the claims or the store. */
+  /** A tombstone is pruned at once, without checking the claims or the store. */
   PRUNE_VERIFICATION(
       new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
-      new Patch(
-          "reconciler.delete.AdoptedObjectDeleter",
-          "deleteObjects",
-          "return CompletableFuture.completedFuture(null);"),
+      new Patch("bucket.read.StoreClock", "isSettled", "return true;"),
       new Patch(
           "bucket.rows.RowFinder",
           "findUnreferenced",

@@ -55,6 +55,8 @@ final class BucketHistory {
   private final ListMultimap<String, Occupant> formerOccupants = ArrayListMultimap.create();
   private final Map<Integer, Long> replacementNanosById = new TreeMap<>();
   private final Set<String> directlyChangedKeys = new TreeSet<>();
+  private final Map<String, Long> lastDeleteNanosByKey = new TreeMap<>();
+  private final Set<Integer> idsWithReplacedCopy = new TreeSet<>();
   private final List<Removal> removals = new ArrayList<>();
 
   BucketHistory(SimulatedScheduler world, DirectAccess store, Consumer<Object> trace) {
@@ -83,6 +85,16 @@ final class BucketHistory {
   /** Returns whether {@code key} has held an object that ListGuard wrote. */
   boolean hadOwnObject(String key) {
     return formerOccupants.get(key).stream().anyMatch(occupant -> !occupant.direct());
+  }
+
+  /** Returns when a direct writer last deleted {@code key}, or {@link Long#MIN_VALUE}. */
+  long getLastDeleteNanos(String key) {
+    return lastDeleteNanosByKey.getOrDefault(key, Long.MIN_VALUE);
+  }
+
+  /** Returns whether a direct writer replaced a copy that ListGuard had made of {@code version}. */
+  boolean wasCopyReplaced(ObjectVersion version) {
+    return idsWithReplacedCopy.contains(version.id());
   }
 
   boolean wasChangedDirectly(String key) {
@@ -118,6 +130,7 @@ final class BucketHistory {
   void deleteDirectly(String key) {
     trace.accept(RecordedCall.formatTime(world.nanoTime()) + " direct DELETE '" + key + "'");
     store.deleteObject(key);
+    lastDeleteNanosByKey.put(key, world.nanoTime());
     replaceDirectly(key, null);
   }
 
@@ -162,6 +175,9 @@ final class BucketHistory {
     Occupant replaced = replaceOccupant(key, replacement);
     if (replaced != null && replaced.version() != null) {
       directlyChangedKeys.add(key);
+      if (!replaced.direct()) {
+        idsWithReplacedCopy.add(replaced.version().id());
+      }
       replacementNanosById.putIfAbsent(replaced.version().id(), world.nanoTime());
     }
   }

@@ -120,6 +120,7 @@ final class DirectWriterSimulation {
     return new VersionChecker(
         history,
         new VersionModel(history, calls, parameters.lag(), parameters.shadowing()),
+        new EarlyRequestModel(history, calls, parameters),
         calls,
         parameters);
   }
@@ -144,12 +145,12 @@ final class DirectWriterSimulation {
             .ifPresentOrElse(file -> files.put(key, file), () -> unreadableKeys.add(key));
       }
     }
-    Map<String, Boolean> convergenceByName = new TreeMap<>();
+    Map<String, Boolean> convergenceByPath = new TreeMap<>();
     Predicate<String> hasConverged =
         key ->
             backlog.getConverged()
-                || convergenceByName.computeIfAbsent(
-                    KeyPaths.getTopLevelName(key), name -> inspector.hasConverged("/" + name));
+                || convergenceByPath.computeIfAbsent(
+                    "/" + KeyPaths.stripSlash(key), inspector::hasConverged);
     violations.addAll(
         new FinalStateChecker(
                 createChecker(),

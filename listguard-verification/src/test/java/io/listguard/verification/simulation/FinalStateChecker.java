@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that an idle cluster reflects every call and every direct write that it must.
  *
- * @param hasConverged whether the top-level name of a key has no pending work and no problem
+ * @param hasConverged whether no pending work and no problem affects the path of a key
  * @param files the length and ETag of the bytes that were read from each readable file, and its
  *     attributes
  * @param unreadableKeys the other listed files

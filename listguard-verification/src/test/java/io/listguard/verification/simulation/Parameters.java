@@ -121,6 +121,34 @@ record Parameters(
     return storeErrors || storeDelayRate > 0 || stallRate > 0 || faultPercent > 0;
   }
 
+  Parameters withoutFaults() {
+    return new Parameters(
+        race,
+        profile,
+        lagMode,
+        lag,
+        longestRequest,
+        splitThreshold,
+        copyDelayPercent,
+        clientCount,
+        roundCount,
+        maxCallsPerRound,
+        mutationPercent,
+        importPercent,
+        interferencePercent,
+        maxRoundGap,
+        /* faultPercent= */ 0,
+        /* messageLossRate= */ 0,
+        /* messageDelayRate= */ 0,
+        /* stallRate= */ 0,
+        /* storeDelayRate= */ 0,
+        /* storeErrors= */ false,
+        maxPageSize,
+        conditions,
+        /* slowBodyRate= */ 0,
+        shadowing);
+  }
+
   boolean hasConditionalRequests() {
     return conditions == ConditionMode.HONOR;
   }

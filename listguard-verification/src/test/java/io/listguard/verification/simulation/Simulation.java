@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** One run: load under faults, then recovery, then the checks of G1 to G8. The seed decides all. */
 final class Simulation {
@@ -77,8 +78,13 @@ final class Simulation {
   }
 
   static Report runSeed(long seed) {
+    return runSeed(seed, UnaryOperator.identity());
+  }
+
+  /** Runs {@code seed} with the parameters that {@code adjuster} derives from its own. */
+  static Report runSeed(long seed, UnaryOperator<Parameters> adjuster) {
     var world = new SimulatedScheduler(seed);
-    Parameters parameters = Parameters.drawParameters(world.getRandom(), seed);
+    Parameters parameters = adjuster.apply(Parameters.drawParameters(world.getRandom(), seed));
     if (parameters.profile() == Parameters.Profile.DIRECT_WRITERS) {
       return new DirectWriterSimulation(world, parameters).run(seed);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 
 /** Runs a range of seeds in parallel. {@code bin/simulate} starts it. */
@@ -42,6 +43,11 @@ public final class SimulationRunner implements Callable<Integer> {
       description = "Prints every fault, call and store request.")
   boolean tracing;
 
+  @CommandLine.Option(
+      names = "--no-faults",
+      description = "Injects no random fault, which makes the checks of direct writers stricter.")
+  boolean faultFree;
+
   private final Map<String, Long> totals = new TreeMap<>();
   private long startedCount;
   private long finishedCount;
@@ -73,7 +79,9 @@ public final class SimulationRunner implements Callable<Integer> {
     for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
       // Log lines carry the thread's name.
       Thread.currentThread().setName("seed-" + seed.getAsLong());
-      addReport(Simulation.runSeed(seed.getAsLong()));
+      addReport(
+          Simulation.runSeed(
+              seed.getAsLong(), faultFree ? Parameters::withoutFaults : UnaryOperator.identity()));
     }
   }
 

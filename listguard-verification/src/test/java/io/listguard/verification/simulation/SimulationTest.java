@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 450;
+  private static final long FAULT_FREE_SEED_COUNT = 100;
 
   @Test
   void fixedSeedsKeepEveryGuarantee() {
@@ -46,6 +47,21 @@ class SimulationTest {
           .as(race.name())
           .isLessThan(SEED_COUNT / 6 / Race.values().length);
     }
+  }
+
+  /** Only without faults must the requests before a reply succeed. */
+  @Test
+  void directWritersWithoutFaultsKeepEveryGuarantee() {
+    assertThat(
+            LongStream.range(0, FAULT_FREE_SEED_COUNT * SeedKind.values().length)
+                .filter(seed -> SeedKind.selectKind(seed) == SeedKind.DIRECT_WRITERS)
+                .parallel()
+                .mapToObj(seed -> Simulation.runSeed(seed, Parameters::withoutFaults))
+                .filter(report -> !report.violations().isEmpty())
+                .map(Simulation.Report::describeFailure)
+                .toList())
+        .as("the failures, which bin/simulate replays with --no-faults")
+        .isEmpty();
   }
 
   /** A second JVM has other identity hashes and another iteration order of Set.of and Map.of. */

@@ -4,12 +4,15 @@ import static io.listguard.verification.simulation.RaceDriver.EXPIRY_TIME;
 import static io.listguard.verification.simulation.RaceDriver.STAGING_PREFIX;
 import static io.listguard.verification.simulation.RaceDriver.TEMPORARY_PATH;
 
+import com.google.common.base.Preconditions;
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.simulator.SimulatorControl;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
+import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.Content;
 import io.listguard.verification.history.Result;
 import io.listguard.verification.simulation.MessageGates.Gate;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -206,8 +210,17 @@ final class StoreRaces {
   void applyDeleteLate() {
     driver.addStoreFiles(path);
     Gate deleteBeforeReply = delayDeletes();
-    driver.startCalls(new Call.Delete(path, false));
+    var delete = new Call.Delete(path, false);
+    var result = new CompletableFuture<Result>();
+    driver.startCall(
+        delete,
+        () -> {
+          Futures.forward(ClientCalls.executeCall(driver.client, delete), result);
+          return result;
+        });
     releaseAsLateRequests(deleteBeforeReply);
+    Result answer = driver.world.await(result);
+    Preconditions.checkState(answer instanceof Result.Applied, "%s gets %s", delete, answer);
 
     // A client's file has the delete grace, so its DELETE follows the reply.
     driver.runCalls(driver.generatePut(otherPath));

@@ -20,7 +20,11 @@ import java.util.function.Predicate;
  * or a direct writer replaced it. {@link #isUnavoidable} is the only exception.
  */
 record VersionChecker(
-    BucketHistory history, VersionModel model, List<RecordedCall> calls, Parameters parameters) {
+    BucketHistory history,
+    VersionModel model,
+    EarlyRequestModel earlyRequests,
+    List<RecordedCall> calls,
+    Parameters parameters) {
   /** How long the request of a claim's first attempt is valid, at the simulated lag bounds. */
   private static final Duration REQUEST_WINDOW = Duration.ofSeconds(3);
 
@@ -57,7 +61,7 @@ record VersionChecker(
     ObjectVersion version = removal.version();
     VersionState state = model.getState(version);
     if (state.removableNanos <= removal.nanos()
-        || history.getReplacementNanos(version) <= removal.nanos()) {
+        || getDestructionNanos(version) <= removal.nanos()) {
       return true;
     }
     if (!removal.lastCopy()) {
@@ -122,12 +126,20 @@ record VersionChecker(
       return true;
     }
     VersionState state = model.getState(occupant.version());
-    return Math.min(state.removableNanos, state.movableNanos) <= nanos;
+    return Math.min(state.removableNanos, state.movableNanos) <= nanos
+        && !earlyRequests.isDeletedEarly(state.version);
+  }
+
+  /** Returns when a direct write or delete may have destroyed the only copy of {@code version}. */
+  private long getDestructionNanos(ObjectVersion version) {
+    return earlyRequests.mustOutlastOverwrites(model.getState(version))
+        ? NEVER
+        : history.getReplacementNanos(version);
   }
 
   /** Returns whether no direct write or unavoidable loss has taken an object of the version. */
   boolean isIntact(ObjectVersion version) {
-    return history.getReplacementNanos(version) == NEVER
+    return getDestructionNanos(version) == NEVER
         && history.getRemovals().stream()
             .noneMatch(
                 removal ->

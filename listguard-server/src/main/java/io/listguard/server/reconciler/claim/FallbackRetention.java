@@ -11,6 +11,7 @@ import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
@@ -55,12 +56,33 @@ public record FallbackRetention(
                 findDisplacedKeys(
                         siblings.getKey(),
                         siblings.getValue().stream().map(FallbackCopy::getSourceKey).toList())
-                    .thenAccept(
-                        displacedKeys ->
-                            siblings.getValue().stream()
-                                .filter(copy -> displacedKeys.contains(copy.getSourceKey()))
-                                .forEach(copy -> neededKeys.add(copy.getStagingKey()))))
+                    .thenCompose(displacedKeys -> findUndeleted(siblings.getValue(), displacedKeys))
+                    .thenAccept(neededKeys::addAll))
         .thenApply(unused -> neededKeys);
+  }
+
+  /**
+   * Returns the staging keys of those {@code copies} of {@code sourceKeys} whose version has no
+   * verified delete. After that delete, the key's owner is another file.
+   */
+  private CompletableFuture<List<String>> findUndeleted(
+      Collection<FallbackCopy> copies, Set<String> sourceKeys) {
+    return new RetainedTombstones(namespace.getIndex(), rowFinder)
+        .findObjects(List.copyOf(sourceKeys))
+        .thenApply(
+            tombstones ->
+                copies.stream()
+                    .filter(copy -> sourceKeys.contains(copy.getSourceKey()))
+                    .filter(
+                        copy ->
+                            tombstones.get(copy.getSourceKey()).stream()
+                                .noneMatch(
+                                    tombstone ->
+                                        tombstone.getVerified()
+                                            && tombstone.getEpochSecond()
+                                                >= copy.getSourceEpochSecond()))
+                    .map(FallbackCopy::getStagingKey)
+                    .toList());
   }
 
   private Duration getAge(Claim claim) {

@@ -307,7 +307,10 @@ public final class DirectoryMarkerReconciler {
             read -> {
               Slot slot = read.slots().get(0).getSlot();
               Entry.Builder entry = slot.getEntry().toBuilder();
-              entry.getDirectoryBuilder().setMarkerState(MarkerState.MARKED);
+              entry
+                  .getDirectoryBuilder()
+                  .setMarkerState(MarkerState.MARKED)
+                  .setHadAdoptedMarker(true);
               Transaction transaction = index.beginBackgroundTransaction();
               transaction.requireUnmoved(ancestorIds, view.timestamp());
               transaction.requireVersion(key, slot.getVersion());

@@ -1,6 +1,5 @@
 package io.listguard.server.reconciler.delete;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -165,12 +164,7 @@ public record AdoptedObjectDeleter(
     }
 
     CompletableFuture<Void> deletePage(DeletedSubtreeScanner.Page page) {
-      return copyAndDelete(
-          completedFuture(
-              Lists.transform(
-                  page.attempts(), attempt -> requireNonNull(page.files().get(attempt.key())))),
-          page.attempts(),
-          page.files().keySet());
+      return copyAndDelete(completedFuture(page.files()), page.attempts(), page.keys());
     }
 
     /**

@@ -26,10 +26,12 @@ import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -46,13 +48,16 @@ public record DeletedSubtreeScanner(
     WorkRecorder recorder, NamespaceService namespace, RowFinder rowFinder) {
   private static final int MAX_LOCKS_PER_PREFIX = 64;
   private static final int MAX_CONCURRENT_SUBDIRECTORIES = 16;
+  private static final int MAX_ROUNDS_PER_PAGE = 10;
+  private static final Duration ROUND_DELAY = Duration.ofMillis(20);
 
   /**
    * Sibling objects that the store shows.
    *
-   * @param files by object key, including those that another attempt of the request has claimed
+   * @param files those of {@code attempts}
+   * @param keys those of {@code attempts}, and those that the request has already claimed
    */
-  record Page(Map<String, Entry> files, List<ClaimAttempt> attempts) {}
+  record Page(List<Entry> files, List<ClaimAttempt> attempts, Set<String> keys) {}
 
   /**
    * Passes the objects of the directory that was at {@code prefix} to {@code visitor}, until {@code
@@ -118,107 +123,118 @@ public record DeletedSubtreeScanner(
       }
       return index
           .takeTimestamp()
-          .thenCompose(
-              since ->
-                  index
-                      .getDirectories()
-                      .isMerged(directoryId, since)
-                      .thenCompose(
-                          merged ->
-                              merged
-                                  ? scanPages(directoryId, prefix, since)
-                                  : completedFuture(null)));
+          .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
+          .thenCompose(merged -> merged ? scanPages(directoryId, prefix) : completedFuture(null));
     }
 
-    private CompletableFuture<Void> scanPages(long directoryId, String prefix, long since) {
+    private CompletableFuture<Void> scanPages(long directoryId, String prefix) {
       return namespace
           .getStoreView()
           .withCutoff(removal.getLatestEpochSecond())
           .listChildren(
               prefix,
               children ->
-                  adoptChildren(directoryId, children, since)
-                      .thenCompose(unused -> readSlots(directoryId, children))
-                      .thenComposeAsync(
-                          slots -> visitPage(directoryId, prefix, children, slots),
-                          recorder.scheduler())
+                  visitPage(directoryId, prefix, children, /* round= */ 0)
                       .thenApply(unused -> !hasEnded.getAsBoolean()));
     }
 
-    private CompletableFuture<Map<String, Slot>> readSlots(
-        long directoryId, Map<String, Entry> children) {
-      if (children.isEmpty()) {
-        return completedFuture(Map.of());
+    /**
+     * Each round reads the slots, and adopts or deletes what is left. A split, or another attempt
+     * of the request, can make either conflict.
+     */
+    private CompletableFuture<Void> visitPage(
+        long directoryId, String prefix, Map<String, Entry> children, int round) {
+      if (children.isEmpty() || round == MAX_ROUNDS_PER_PAGE || hasEnded.getAsBoolean()) {
+        return completedFuture(null);
       }
+      Function<Void, CompletableFuture<Void>> runNextRound =
+          unused ->
+              recorder
+                  .scheduler()
+                  .sleep(ROUND_DELAY.multipliedBy(Math.max(0, round - 1)))
+                  .thenCompose(elapsed -> visitPage(directoryId, prefix, children, round + 1));
       return index
           .takeTimestamp()
           .thenCompose(
               timestamp ->
-                  index
-                      .getDirectories()
-                      .getSlots(directoryId, children.keySet(), timestamp, timestamp))
+                  readSlots(directoryId, children.keySet(), timestamp)
+                      .thenComposeAsync(
+                          slots -> {
+                            Map<String, Entry> unindexed =
+                                Maps.filterKeys(children, name -> !slots.containsKey(name));
+                            if (!unindexed.isEmpty()) {
+                              return adoptChildren(directoryId, unindexed, timestamp)
+                                  .thenCompose(runNextRound);
+                            }
+                            Page page = createPage(directoryId, prefix, slots);
+                            return page.attempts().isEmpty()
+                                ? CompletableFuture.allOf(
+                                    visitor.apply(page), scanSubdirectories(prefix, slots))
+                                : visitor.apply(page).thenCompose(runNextRound);
+                          },
+                          recorder.scheduler()));
+    }
+
+    /** Returns the slots that hold an entry or a tombstone. */
+    private CompletableFuture<Map<String, Slot>> readSlots(
+        long directoryId, Set<String> names, long timestamp) {
+      return index
+          .getDirectories()
+          .getSlots(directoryId, names, timestamp, timestamp)
           .thenApply(
               read ->
-                  Maps.transformValues(
-                      Maps.uniqueIndex(read.slots(), NamedSlot::getName), NamedSlot::getSlot));
+                  Maps.filterValues(
+                      Maps.transformValues(
+                          Maps.uniqueIndex(read.slots(), NamedSlot::getName), NamedSlot::getSlot),
+                      slot -> slot.getVersion() != 0));
     }
 
     /**
-     * A listing with an earlier snapshot needs the entry of each object that leaves the store.
-     * After a conflict, another attempt of the request has usually adopted them.
+     * A listing with an earlier snapshot needs the entry of each object that leaves the store. No
+     * tombstone is pruned under a locked prefix, so {@code timestamp} may follow the store's
+     * answer.
      */
     private CompletableFuture<Void> adoptChildren(
-        long directoryId, Map<String, Entry> children, long since) {
-      Map<String, Entry> unindexed = new LinkedHashMap<>(children);
-      return readSlots(directoryId, children)
-          .thenCompose(
-              slots -> {
-                unindexed
-                    .keySet()
-                    .removeAll(Maps.filterValues(slots, slot -> slot.getVersion() != 0).keySet());
-                if (unindexed.isEmpty()) {
-                  return completedFuture(null);
-                }
-                Transaction transaction = index.beginBackgroundTransaction();
-                return Futures.recover(
-                    namespace
-                        .getOverlay()
-                        .adopt(transaction, directoryId, unindexed, since)
-                        .thenCompose(unused -> transaction.commit())
-                        .thenRun(() -> {}),
-                    ConflictException.class,
-                    conflict -> completedFuture(null));
-              });
+        long directoryId, Map<String, Entry> children, long timestamp) {
+      Transaction transaction = index.beginBackgroundTransaction();
+      return Futures.recover(
+          namespace
+              .getOverlay()
+              .adopt(transaction, directoryId, children, timestamp)
+              .thenCompose(unused -> transaction.commit())
+              .thenRun(() -> {}),
+          ConflictException.class,
+          conflict -> completedFuture(null));
     }
 
-    private CompletableFuture<Void> visitPage(
-        long directoryId, String prefix, Map<String, Entry> children, Map<String, Slot> slots) {
-      var page = new Page(new LinkedHashMap<>(), new ArrayList<>());
-      List<DirectoryEntry> subdirectories = new ArrayList<>();
-      children.forEach(
-          (name, shown) -> {
-            Slot slot = slots.getOrDefault(name, Slot.getDefaultInstance());
-            DirectoryEntry directory = slot.getEntry().getDirectory();
-            if (directory.getBackingPrefix().equals(prefix + name + "/")
-                && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF) {
-              subdirectories.add(directory);
-            } else if (shown.hasFile() && slot.getRemoval().equals(removal)) {
-              page.files().put(prefix + name, shown);
+    private Page createPage(long directoryId, String prefix, Map<String, Slot> slots) {
+      var page = new Page(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>());
+      slots.forEach(
+          (name, slot) -> {
+            if (slot.getRemoval().equals(removal)) {
+              page.keys().add(prefix + name);
             } else if (slot.getEntry().getFile().getObjectKey().equals(prefix + name)) {
-              page.files().put(prefix + name, slot.getEntry());
+              page.keys().add(prefix + name);
+              page.files().add(slot.getEntry());
               page.attempts().add(createAttempt(new SlotKey(directoryId, name), slot));
             }
           });
+      return page;
+    }
+
+    /** A subdirectory with a cutoff of its own has been renamed. */
+    private CompletableFuture<Void> scanSubdirectories(String prefix, Map<String, Slot> slots) {
       var limiter = new ConcurrencyLimiter(recorder.scheduler(), MAX_CONCURRENT_SUBDIRECTORIES);
-      return CompletableFuture.allOf(
-          page.files().isEmpty() ? completedFuture(null) : visitor.apply(page),
-          Futures.runAll(
-              subdirectories,
-              directory ->
-                  limiter.run(
-                      () ->
-                          scanDirectory(
-                              directory.getDirectoryId(), directory.getBackingPrefix()))));
+      return Futures.runAll(
+          slots.entrySet(),
+          named -> {
+            DirectoryEntry directory = named.getValue().getEntry().getDirectory();
+            return directory.getBackingPrefix().equals(prefix + named.getKey() + "/")
+                    && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF
+                ? limiter.run(
+                    () -> scanDirectory(directory.getDirectoryId(), directory.getBackingPrefix()))
+                : completedFuture(null);
+          });
     }
 
     private ClaimAttempt createAttempt(SlotKey slotKey, Slot slot) {
