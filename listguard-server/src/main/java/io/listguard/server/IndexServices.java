@@ -186,7 +186,10 @@ public final class IndexServices implements AutoCloseable {
                               request.getMutation(),
                               principal.getTokenId(),
                               mayBeFromGateway(principal, request),
-                              AdmissionControl.getWaitTimeout(request))),
+                              AdmissionControl.getWaitTimeout(request),
+                              request.hasReplyTimeoutMillis()
+                                  ? Duration.ofMillis(request.getReplyTimeoutMillis())
+                                  : AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
           listings

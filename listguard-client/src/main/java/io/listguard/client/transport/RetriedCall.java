@@ -101,15 +101,19 @@ final class RetriedCall {
               sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()), this::startAttempt);
     }
     Duration timeout = Duration.ofNanos(Math.max(1, remainingNanos));
-    sendAttempt(
-        node, timeout, hedging ? HEDGE_QUEUE_TIMEOUT.toMillis() : timeout.toMillis() * 2 / 3);
+    sendAttempt(node, timeout, hedging);
   }
 
-  private void sendAttempt(int node, Duration timeout, long queueTimeoutMillis) {
+  private void sendAttempt(int node, Duration timeout, boolean hedging) {
+    int replyTimeoutMillis = Ints.saturatedCast(timeout.toMillis() * 2 / 3);
     var attempt =
         RpcMessage.of(
             request.message().toBuilder()
-                .setQueueTimeoutMillis(Ints.saturatedCast(queueTimeoutMillis))
+                .setQueueTimeoutMillis(
+                    hedging
+                        ? Ints.saturatedCast(HEDGE_QUEUE_TIMEOUT.toMillis())
+                        : replyTimeoutMillis)
+                .setReplyTimeoutMillis(replyTimeoutMillis)
                 .build());
     Futures.addCallback(
         channels.get(node).call(RpcService.CLIENT, attempt, Response.parser(), timeout),

@@ -145,15 +145,26 @@ public final class NamespaceService {
             });
   }
 
+  /** Applies a mutation whose reply timeout is {@code conflictTimeout}. */
+  public CompletableFuture<MutationResponse> mutate(
+      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
+    return mutate(request, principal, fromGateway, conflictTimeout, conflictTimeout);
+  }
+
   /**
    * Applies a mutation at most once.
    *
    * @param principal names the authenticated caller
    * @param fromGateway whether a delete is subject to {@link ProtectedPaths#checkS3Delete}
    * @param conflictTimeout how long conflicts are retried before the result is {@code OVERLOADED}
+   * @param replyTimeout how long the reply waits for the copies and deletes that must precede it
    */
   public CompletableFuture<MutationResponse> mutate(
-      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
+      MutationRequest request,
+      String principal,
+      boolean fromGateway,
+      Duration conflictTimeout,
+      Duration replyTimeout) {
     Supplier<CompletableFuture<MutationResponse>> call =
         () ->
             new MutationCall(
@@ -179,7 +190,7 @@ public final class NamespaceService {
               response ->
                   listener
                       .finishRenames(
-                          renames, conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                          renames, replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
                       .thenApply(second -> updateReturnDelay(response, second)));
     }
     return deletes.isEmpty()
@@ -190,7 +201,7 @@ public final class NamespaceService {
                     .finishDeletes(
                         deletes,
                         response.getCutoffEpochSecond(),
-                        conflictTimeout.minusNanos(scheduler.nanoTime() - startNanos))
+                        replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
                     .thenApply(unused -> response));
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,10 +34,10 @@ class FallbackCopyTest {
 
   private final SimulatedScheduler world = new SimulatedScheduler(0);
   private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final Deployment deployment =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS);
   private final ListGuardClient client =
-      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS)
-          .startClient(0, /* singleNode= */ true, Duration.ofMinutes(1))
-          .api();
+      deployment.startClient(0, /* singleNode= */ true, Duration.ofMinutes(1)).api();
 
   @BeforeEach
   void writeFirstJob() {
@@ -202,5 +203,26 @@ class FallbackCopyTest {
 
     assertThat(readFile(file)).isEqualTo("first");
     assertConvergesTo(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"copyObject", "deleteObject"})
+  void hedgedAttemptAlsoWaitsForTheStore(String methodName) {
+    ListGuardClient hedging =
+        deployment.startClient(1, /* singleNode= */ false, Duration.ofMinutes(1)).api();
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(message -> message.kind().startsWith(methodName));
+
+    CompletableFuture<Void> call =
+        methodName.equals("copyObject")
+            ? hedging.renameAsync("/staging", "/output")
+            : hedging.deleteAsync("/staging", DeleteMode.RECURSIVE);
+    world.runFor(LAG);
+
+    assertThat(gate.hasMessages()).isTrue();
+    assertThat(call).isNotDone();
+    gate.stopMatching();
+    gate.releaseMessages();
+    world.await(call);
   }
 }
