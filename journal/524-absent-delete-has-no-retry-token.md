@@ -6,7 +6,7 @@
 
 **Cause.** Only an applied mutation recorded its retry token, and the request that hides unlisted versions carried none.
 
-**Fix.** That request carries the token. It changes nothing if the token is applied, and applies it if it finds no file. A delete that is ignored because its key is a directory, or under a file, still records none.
+**Fix.** That request carries the token. It changes nothing if the token is applied, and applies it if it finds no file. A delete that is ignored because its key is a directory still records none.
 
 **Tests.** Both cases of `RepeatedDeleteTest` failed without the fix.
 

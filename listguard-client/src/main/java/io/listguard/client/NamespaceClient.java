@@ -167,14 +167,23 @@ final class NamespaceClient {
                 apply(delete, /* createParents= */ false).thenApply(unused -> true),
                 ErrorCode.NOT_FOUND,
                 () -> completedFuture(false));
-    return attempt
-        .get()
+    CompletableFuture<Boolean> firstAttempt = attempt.get();
+    // A directory at the key, or a file above it, may be hiding an object until it is removed.
+    return Futures.recover(
+            firstAttempt,
+            RequestException.class,
+            failure ->
+                !target.getMarker()
+                        && (failure.getCode() == ErrorCode.IS_A_DIRECTORY
+                            || failure.getCode() == ErrorCode.NOT_A_DIRECTORY)
+                    ? completedFuture(false)
+                    : firstAttempt)
         .thenCompose(
             deleted ->
                 deleted
                     ? completedFuture(true)
                     : deleteUnlisted(target.toBuilder())
-                        .thenCompose(found -> found ? attempt.get() : completedFuture(false)));
+                        .thenCompose(found -> found ? attempt.get() : firstAttempt));
   }
 
   private CompletableFuture<Boolean> deleteUnlisted(UnlistedDelete.Builder target) {

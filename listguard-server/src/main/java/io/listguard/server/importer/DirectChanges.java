@@ -68,6 +68,9 @@ public record DirectChanges(
     StoreProbe probe,
     ReconcilerMonitor monitor,
     StoreFilter filter) {
+  /** The {@code suspect_version} of a task that makes the first check of a file. */
+  public static final long UNCHECKED_VERSION = -1;
+
   /**
    * Makes the first check for a {@code page} of entries, and queues the second. Skips the entries
    * that the scan, or a concurrent operation, wrote after {@code scanStartTimestamp}.

@@ -15,6 +15,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.ImportTask;
+import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.KeySightings;
@@ -318,10 +319,18 @@ final class EarlierWriteImporter {
           .adopt(transaction, directoryId, files, since)
           .thenCompose(
               unused -> {
-                files
-                    .keySet()
-                    .forEach(
-                        name -> transaction.requireMerged(new SlotKey(directoryId, name), false));
+                // The LIST need not show that the producer has deleted or replaced an object.
+                SlotTask check =
+                    scanner
+                        .recorder()
+                        .createSlotTask(scanner.recorder().config().getVisibilityDelay())
+                        .setSuspectVersion(DirectChanges.UNCHECKED_VERSION)
+                        .build();
+                for (String name : files.keySet()) {
+                  var slot = new SlotKey(directoryId, name);
+                  transaction.requireMerged(slot, false);
+                  ReconcilerKeys.locateSlotTask(transaction, slot).put(transaction, check);
+                }
                 return transaction.commit();
               })
           .thenRun(

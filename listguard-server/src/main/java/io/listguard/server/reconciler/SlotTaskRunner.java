@@ -157,6 +157,7 @@ record SlotTaskRunner(
         filesToCopy.add(pending);
       } else if (slot.getEntry().hasFile()
           && (slot.getVersion() == pending.task().getSuspectVersion()
+              || pending.task().getSuspectVersion() == DirectChanges.UNCHECKED_VERSION
               // A file that was renamed back needs no copy, which would find a replaced source.
               || view.directory().getRenameSecond(slot.getEntry()) != 0)) {
         suspects.add(pending);

@@ -1,7 +1,9 @@
 package io.listguard.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
@@ -123,6 +125,38 @@ class AdjacentDirectWriteTest {
     }
 
     assertThat(listFilesWhenIdle()).containsExactly("staging/day/kept", "staging/first");
+  }
+
+  @Test
+  void newDirectoryShowsNoDeletedWriteWhoseNameWasReused() {
+    Stream.of("a/file", "b/file", "c/file")
+        .forEach(name -> bucket.putObject("staging/day/" + name, "second job"));
+    world.await(client.createDirectoriesAsync("/staging/day/a"));
+    world.await(client.putAsync("/staging/day/a/file", new byte[0], CreateOptions.EXCLUSIVE));
+    world.await(client.deleteAsync("/staging/day/a/file", DeleteMode.FILE));
+    world.await(client.createDirectoryAsync("/staging/day/a/file"));
+    world.await(client.putAsync("/staging/day/b", new byte[0], CreateOptions.EXCLUSIVE));
+    world.await(client.createDirectoriesAsync("/staging/day/c/file"));
+    // A gateway acknowledges both deletes.
+    assertThatThrownBy(() -> world.await(client.deleteObjectAsync("/staging/day/b/file")))
+        .hasMessageContaining("Not a directory");
+    assertThatThrownBy(() -> world.await(client.deleteObjectAsync("/staging/day/c/file")))
+        .hasMessageContaining("Is a directory");
+    for (String name : List.of("a/file", "a", "b", "c/file", "c")) {
+      world.await(client.deleteAsync("/staging/day/" + name, DeleteMode.FILE_OR_EMPTY_DIRECTORY));
+    }
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
+  }
+
+  @Test
+  void newDirectoryKeepsNoEarlierWriteThatItsProducerDeleted() {
+    bucket.putObject("staging/day/attempt", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(LAG);
+    bucket.deleteObject("staging/day/attempt");
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
   }
 
   @Test

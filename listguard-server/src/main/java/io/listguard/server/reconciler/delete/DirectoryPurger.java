@@ -165,8 +165,8 @@ public record DirectoryPurger(
       for (NamedSlot named : tombstones) {
         Removal removal = named.getSlot().getRemoval();
         long second = removal.getLatestEpochSecond();
-        if (removal.getKind() == Removal.Kind.FILE
-            && Removals.isDated(removal)
+        // A directory's tombstone may have replaced that of a file.
+        if (Removals.isDated(removal)
             && second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS >= renameSecond) {
           seconds.put(task.getPrefix() + named.getName(), Math.max(second, renameSecond));
         }

@@ -115,6 +115,11 @@ public record UnlistedDeleter(
         .adoptUnlisted(path, marker, timestamp)
         .thenCompose(
             location -> {
+              if (location instanceof Location.Directory && !marker) {
+                // An object with the directory's name could show once the directory is removed.
+                return hideEarlierVersions(path, location, second, precondition)
+                    .thenApply(unused -> true);
+              }
               if (location instanceof Location.Directory || location instanceof Location.File) {
                 return completedFuture(true);
               }

@@ -1,0 +1,13 @@
+# review-c 1 and 2: The import of earlier writes added deleted files
+
+**Found by** an independent tester (a model), on real processes and without a fault. The fix of K11 (entry 520) caused both. In each, a producer writes under a path just before a client creates a directory there.
+
+| what followed | cause | fix |
+| --- | --- | --- |
+| A client deleted a file at that key, created and removed a directory of its name, and removed the parent as empty. | The directory's tombstone had replaced the file's, and the purge retained only those of files. | It retains the key of every tombstone. |
+| A gateway acknowledged the key's delete while a directory had its name, or a file that of an ancestor. That entry was then removed. | Such a delete recorded nothing. | It hides the earlier versions, as the delete of an absent key does. Older gateways do not. |
+| The producer deleted its object, and the import's LIST still showed it. | The import relied on one LIST. | Each added file gets the two checks of a repeated import. Until they end, about 2 L later, the file is listed and unreadable. |
+
+**Tests.** `AdjacentDirectWriteTest.newDirectoryShowsNoDeletedWriteWhoseNameWasReused` and `newDirectoryKeepsNoEarlierWriteThatItsProducerDeleted` failed without the fixes.
+
+**Cost.** A retained tombstone for each subdirectory of a directory that is deleted as empty, two more requests for a gateway's delete of a directory's name, and a task for each added file. None was timed.
