@@ -12,6 +12,6 @@ The gateway's reads of an adopted file and the client's `get` then open the new 
 
 A call that was not applied can still give a file an entry, which now only delays the first read after an overwrite.
 
-**Test.** `GuaranteesIT.readOfAnIndexedFileFollowsADirectOverwrite`.
+**Test.** `GuaranteesIT.readOfAnIndexedFileFollowsADirectOverwrite`. With the client's request removed, it failed with the store's 412.
 
 **Cost.** One LIST for each attempt of a failing read. The first read waits for the store's lag and one scan interval.

@@ -6,6 +6,6 @@
 
 **Fix.** The delete of a marker reports its date too.
 
-**Test.** `AdjacentDirectWriteTest.deleteOfAMarkerCoversNoLaterWrite`.
+**Test.** `AdjacentDirectWriteTest.deleteOfAMarkerCoversNoLaterWrite`. With the fix reverted, it failed because the marker had left the bucket.
 
 **Cost.** That delete returns about 3 s later in a merged directory.

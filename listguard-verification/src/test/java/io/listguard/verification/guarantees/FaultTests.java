@@ -7,14 +7,19 @@ import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.wire.Explanation.IndexState;
 import io.listguard.protocol.wire.GroupStatus;
+import io.listguard.s3api.S3Operation;
+import io.listguard.simulator.LoggedRequest;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.Content;
 import io.listguard.verification.history.Result;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
@@ -178,6 +183,7 @@ abstract class FaultTests extends ClusterTestBase {
     int fileCount = 2500;
     putExistingObjects(generateNames("d/", fileCount).toArray(String[]::new));
     long initialRequestCount = countDeleteRequests();
+    int initialKeyCount = countDeletedKeys();
 
     runWithStoreSetting(
         SimulatorSettings.THROTTLE_RATE,
@@ -187,9 +193,12 @@ abstract class FaultTests extends ClusterTestBase {
           await().until(() -> simulator.listTruth(toPath("d/").substring(1)).isEmpty());
         });
 
+    // The store's counters include staging objects: the delete's fallback copies, and earlier
+    // tests' files.
+    long deletedKeyCount = (long) countDeletedKeys() - initialKeyCount;
     // Each key has its own DELETE, which takes 1 / 0.7 = 1.43 attempts on average.
     assertThat(countDeleteRequests() - initialRequestCount)
-        .isBetween((long) fileCount, fileCount * 8L / 5);
+        .isBetween((long) fileCount, deletedKeyCount * 8 / 5);
   }
 
   @Test
@@ -203,6 +212,20 @@ abstract class FaultTests extends ClusterTestBase {
 
     assertThat(countIndexWrites() - initialWriteCount)
         .isBetween((long) fileCount, 2L * fileCount - 1);
+  }
+
+  private int countDeletedKeys() throws IOException {
+    Set<String> keys = new HashSet<>();
+    for (ClusterProcess store : cluster.getProcesses(ProcessRole.STORE)) {
+      String log = Files.readString(store.getDataDirectory().resolve(LoggedRequest.FILE_NAME));
+      // The last line may be incomplete.
+      log.substring(0, log.lastIndexOf('\n') + 1)
+          .lines()
+          .map(LoggedRequest::parse)
+          .filter(request -> request.operation() == S3Operation.DELETE)
+          .forEach(request -> keys.add(request.key()));
+    }
+    return keys.size();
   }
 
   private long countDeleteRequests() {

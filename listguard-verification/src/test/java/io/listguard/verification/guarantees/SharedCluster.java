@@ -45,6 +45,7 @@ final class SharedCluster implements AutoCloseable {
             .setMaxLag(LAG)
             .set("cluster.partitions", "4")
             .set(SimulatorSettings.LAG_MODE.key(), "worst-case")
+            .set(SimulatorSettings.LOG_REQUESTS.key(), "true")
             .set(ReplicationSettings.MARK_DIRECTORY.key(), DIRECTORY.toString())
             .addJvmOptions(ProcessRole.INDEX, "-Xmx512m", "-XX:TieredStopAtLevel=1")
             .addJvmOptions(ProcessRole.STORE, "-Xmx512m", "-XX:TieredStopAtLevel=1")
