@@ -115,6 +115,38 @@ final class DiskFaults {
     eraseDisk(context);
   }
 
+  /**
+   * Flips one bit of a snapshot's metadata or of another of its files, which a structural check may
+   * not notice. A node has no snapshot until half of {@code replication.log-size} is written.
+   */
+  static void corruptSnapshot(FaultContext context) throws IOException {
+    ClusterProcess node = context.getTarget();
+    node.kill();
+    String pattern = context.random().nextBoolean() ? "__raft_snapshot_meta" : ".*";
+    List<Path> files =
+        listNonEmptyFiles(node.getDataDirectory()).stream()
+            .filter(file -> file.toString().matches(".*/snapshots/snapshot_\\d+/" + pattern))
+            .toList();
+    if (files.isEmpty()) {
+      context.findings().logEvent(node + " has no snapshot to corrupt");
+      return;
+    }
+    Path path = context.pickElement(files);
+    context.findings().logEvent("corrupting " + path);
+    context.findings().incrementCount("corrupt_snapshot_count");
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[context.random().nextInt(bytes.length)] ^=
+        (byte) (1 << context.random().nextInt(Byte.SIZE));
+    Files.write(path, bytes);
+    context.startUntilListening(List.of(node));
+    // The damaged replica gets a chance to win an election.
+    ClusterProcess other = context.getOthers().get(0);
+    other.pause();
+    context.holdFault();
+    other.resume();
+    eraseDisk(context);
+  }
+
   /** A log file ends in up to 512 KiB of zeros, where damage has no effect. */
   private static int getUnpaddedLength(Path path) throws IOException {
     byte[] bytes = Files.readAllBytes(path);

@@ -22,6 +22,7 @@ enum Fault {
   STALE_MAJORITY(Layer.INDEX, DiskFaults::formStaleMajority),
   TORN_LOG(Layer.INDEX, DiskFaults::tearLogTail),
   CORRUPT_FILE(Layer.INDEX, DiskFaults::corruptFile),
+  CORRUPT_SNAPSHOT(Layer.INDEX, DiskFaults::corruptSnapshot),
   SLOW_DISK(Layer.INDEX, HostFaults::delaySyncs),
   FULL_DISK(Layer.INDEX, HostFaults::fillDisk),
   PARTITION(Layer.NETWORK, NetworkFaults::isolateNode),
@@ -33,6 +34,7 @@ enum Fault {
   CLOCK_JUMP(Layer.ENVIRONMENT, HostFaults::jumpClock),
   STORE_OUTAGE(Layer.ENVIRONMENT, StoreFaults::failAllRequests),
   STORE_ERRORS(Layer.ENVIRONMENT, StoreFaults::failSomeRequests),
+  STORE_LATENCY(Layer.ENVIRONMENT, StoreFaults::delayReplies),
   CLIENT_KILL(Layer.ENVIRONMENT, UnfinishedWriter::killDuringWrite),
   GATEWAY_KILL(Layer.ENVIRONMENT, ProcessFaults::killGateways);
 

@@ -3,6 +3,7 @@ package io.listguard.verification.faults;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.ValueType;
 import io.listguard.launcher.LocalCluster;
+import io.listguard.server.replication.ReplicationSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ public final class FaultsCommand extends CheckedRunCommand {
   enum ExtraWorkload {
     DIRECT_WRITES,
     GATEWAY,
+    GATEWAY_RETRIES,
     RESTORE;
 
     /** Returns the name on the command line. */
@@ -103,8 +105,13 @@ public final class FaultsCommand extends CheckedRunCommand {
 
   private void runOnLocalCluster(Path outputDirectory, Findings findings) throws IOException {
     long faultSeed = seed == null ? ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) : seed;
+    // With the default log, a run would end before its first snapshot.
+    Map<String, String> defaultSettings =
+        faults.contains(Fault.CORRUPT_SNAPSHOT)
+            ? Map.of(ReplicationSettings.LOG_SIZE.key(), "4MiB")
+            : Map.of();
     try (LocalCluster cluster =
-            describeCluster(outputDirectory, Map.of())
+            describeCluster(outputDirectory, defaultSettings)
                 .setIndexNodeCount(indexNodeCount)
                 .setGatewayCount(1)
                 .create();
@@ -157,7 +164,10 @@ public final class FaultsCommand extends CheckedRunCommand {
             ? Optional.of(DirectWriters.addTo(run))
             : Optional.empty();
     if (hasGateway && !skippedWorkloads.contains(ExtraWorkload.GATEWAY)) {
-      GatewayScenario.addWorkers(run);
+      GatewayScenario.addWorkers(run, /* retries= */ false);
+      if (!skippedWorkloads.contains(ExtraWorkload.GATEWAY_RETRIES)) {
+        GatewayScenario.addWorkers(run, /* retries= */ true);
+      }
     }
     run.runWorkload(
         workerCount, new FaultRun.Length(duration, minOperationCount, minFaultCount), source);

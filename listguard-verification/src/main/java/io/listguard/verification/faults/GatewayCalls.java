@@ -11,6 +11,7 @@ import io.listguard.verification.history.Result;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,12 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Runs a {@link Call} as S3 requests to a gateway, and blocks. A lost reply or a 500 leaves a
  * mutation's outcome unknown; every other error means that it was not applied.
+ *
+ * @param retries whether a mutation is abandoned early and then retried, as an SDK retries it
  */
-record GatewayCalls(S3HttpClient http) {
+record GatewayCalls(S3HttpClient http, boolean retries) {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   private static final byte[] NO_BODY = {};
   private static final Result REFUSED = new Result.Refused(ErrorCode.UNAVAILABLE);
 
@@ -33,8 +39,16 @@ record GatewayCalls(S3HttpClient http) {
     V2
   }
 
-  private interface Request {
-    HttpResponse<byte[]> sendRequest() throws IOException;
+  @SuppressWarnings("ArrayRecordComponent") // No request is compared or changed.
+  private record Request(
+      String method,
+      String path,
+      Map<String, String> parameters,
+      Map<String, String> headers,
+      byte[] body) {}
+
+  GatewayCalls(S3HttpClient http) {
+    this(http, /* retries= */ false);
   }
 
   /** Supports puts, renames, {@link Call.DeleteObject}, and lookups and reads of files. */
@@ -45,7 +59,7 @@ record GatewayCalls(S3HttpClient http) {
     if (call instanceof Call.ConditionalPut put) {
       Map<String, String> headers = Map.of("if-match", quoteEtag(put.expectedEtag()));
       return executeMutation(
-          () -> http.sendRequest("PUT", put.path(), Map.of(), headers, put.content().toBytes()),
+          new Request("PUT", put.path(), Map.of(), headers, put.content().toBytes()),
           new Result.Rejected(ErrorCode.PRECONDITION_FAILED));
     }
     if (call instanceof Call.Rename rename) {
@@ -53,13 +67,12 @@ record GatewayCalls(S3HttpClient http) {
           addCondition(
               Map.of("x-amz-rename-source", http.encodePath(rename.path())), rename.overwrite());
       return executeMutation(
-          () ->
-              http.sendRequest(
-                  "PUT", rename.destination(), Map.of("renameObject", ""), headers, NO_BODY),
+          new Request("PUT", rename.destination(), Map.of("renameObject", ""), headers, NO_BODY),
           new Result.Rejected(ErrorCode.ALREADY_EXISTS));
     }
     if (call instanceof Call.DeleteObject) {
-      return executeMutation(() -> http.sendRequest("DELETE", call.path(), Map.of()), REFUSED);
+      return executeMutation(
+          new Request("DELETE", call.path(), Map.of(), Map.of(), NO_BODY), REFUSED);
     }
     if (call instanceof Call.Lookup || call instanceof Call.Read) {
       return getObject(call.path(), /* headOnly= */ call instanceof Call.Lookup);
@@ -70,7 +83,7 @@ record GatewayCalls(S3HttpClient http) {
   Result putObject(Call.Put put, Map<String, String> attributes) {
     Map<String, String> headers = addCondition(attributes, put.overwrite());
     return executeMutation(
-        () -> http.sendRequest("PUT", put.path(), Map.of(), headers, put.content().toBytes()),
+        new Request("PUT", put.path(), Map.of(), headers, put.content().toBytes()),
         new Result.Rejected(ErrorCode.ALREADY_EXISTS));
   }
 
@@ -81,7 +94,7 @@ record GatewayCalls(S3HttpClient http) {
     headers.put("x-amz-copy-source", http.encodePath(source));
     headers.put("x-amz-copy-source-if-match", quoteEtag(expectedEtag));
     return executeMutation(
-        () -> http.sendRequest("PUT", destination, Map.of(), headers, NO_BODY),
+        new Request("PUT", destination, Map.of(), headers, NO_BODY),
         new Result.Refused(ErrorCode.PRECONDITION_FAILED));
   }
 
@@ -98,10 +111,40 @@ record GatewayCalls(S3HttpClient http) {
     return '"' + etag + '"';
   }
 
-  private static Result executeMutation(Request request, Result failedPrecondition) {
+  /** All attempts are one call, so none may take effect after one of them has been answered. */
+  private Result executeMutation(Request request, Result failedPrecondition) {
+    if (!retries) {
+      return sendAttempt(request, request.headers(), Subtree.CALL_TIMEOUT, failedPrecondition);
+    }
+    Map<String, String> headers = new HashMap<>(request.headers());
+    headers.put("amz-sdk-invocation-id", UUID.randomUUID().toString());
+    Duration timeout = Duration.ofMillis(1L << Scenarios.getRandom().nextInt(10));
+    boolean mayBeApplied = false;
+    for (int i = 0; i < MAX_ATTEMPT_COUNT; i++) {
+      Result result =
+          sendAttempt(
+              request, headers, i == 0 ? timeout : Subtree.CALL_TIMEOUT, failedPrecondition);
+      if (result.isAnswer()) {
+        return result;
+      }
+      mayBeApplied |= result instanceof Result.Unknown;
+      Scenarios.sleepUpTo(timeout);
+    }
+    return mayBeApplied ? new Result.Unknown() : REFUSED;
+  }
+
+  private Result sendAttempt(
+      Request request, Map<String, String> headers, Duration timeout, Result failedPrecondition) {
     HttpResponse<byte[]> response;
     try {
-      response = request.sendRequest();
+      response =
+          http.sendRequest(
+              request.method(),
+              request.path(),
+              request.parameters(),
+              headers,
+              request.body(),
+              timeout);
     } catch (ConnectException e) {
       return REFUSED;
     } catch (IOException e) {

@@ -54,9 +54,9 @@ final class GatewayScenario {
   }
 
   /** Adds a worker whose calls race each other, and one whose calls race the reconciler. */
-  static void addWorkers(FaultRun run) {
+  static void addWorkers(FaultRun run, boolean retries) {
     REQUEST_TYPES.forEach(type -> run.requireCount(formatCountName(type)));
-    var gateway = new GatewayCalls(S3HttpClient.connectToGateway(run.getEnvironment()));
+    var gateway = new GatewayCalls(S3HttpClient.connectToGateway(run.getEnvironment()), retries);
     for (Duration maxThinkTime : List.of(Duration.ofMillis(50), run.getLagBound())) {
       run.addWorkers(
           workload ->
@@ -124,7 +124,8 @@ final class GatewayScenario {
       return result;
     }
     Content content = contentsByEtag.get(file.etag());
-    return content == null || getRandom().nextBoolean()
+    // A retry would read the source again, and the history has one read for each copy.
+    return content == null || gateway.retries() || getRandom().nextBoolean()
         ? executeCall(new Call.ConditionalPut(path, generateContent(), file.etag()))
         : copyFile(path, content);
   }

@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -87,6 +88,18 @@ final class S3HttpClient {
       Map<String, String> headers,
       byte[] body)
       throws IOException {
+    return sendRequest(method, path, parameters, headers, body, Subtree.CALL_TIMEOUT);
+  }
+
+  /** Closes the connection and throws if no response has arrived after {@code timeout}. */
+  HttpResponse<byte[]> sendRequest(
+      String method,
+      String path,
+      Map<String, String> parameters,
+      Map<String, String> headers,
+      byte[] body,
+      Duration timeout)
+      throws IOException {
     String time = SignatureV4.TIME_FORMAT.format(Instant.now());
     String scope =
         time.substring(0, time.indexOf('T')) + "/" + config.region() + "/s3/aws4_request";
@@ -103,7 +116,7 @@ final class S3HttpClient {
         encodePath(path) + (query.isEmpty() ? "" : "?" + SignatureV4.encodeQuery(query));
     HttpRequest.Builder request =
         HttpRequest.newBuilder(endpoint.resolve(target))
-            .timeout(Subtree.CALL_TIMEOUT)
+            .timeout(timeout)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     signedHeaders.forEach(request::header);
     // HttpClient sets this header itself.

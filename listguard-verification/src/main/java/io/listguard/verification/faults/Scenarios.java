@@ -40,6 +40,11 @@ final class Scenarios {
   private static final List<Integer> JOB_FILE_COUNTS =
       List.of(10, 10, 10, 10, 10, 10, 100, 100, 100, 100, 100, 1000, 1000, 3000);
 
+  /** The slots of a deleted directory with over 256 names outlive it. */
+  private static final List<Integer> REUSED_FILE_COUNTS = List.of(10, 300);
+
+  private static final int REUSE_ROUND_COUNT = 4;
+
   /** More than an import commits at once, and more than the default split threshold. */
   static final List<String> IMPORTED_NAMES =
       IntStream.range(0, 4500).mapToObj(Scenarios::formatFileName).toList();
@@ -98,6 +103,43 @@ final class Scenarios {
         () ->
             generateQuery(
                 subtree.path(), getRandom().nextBoolean() ? temporary : output, fileCount),
+        getMaxQueryInterval(fileCount));
+  }
+
+  /**
+   * Fills one path again and again, from clients whose handles refer to the directory that was
+   * there before. That is deleted, renamed away, or renamed away and back.
+   */
+  void runReusedNames(Subtree subtree) {
+    String output = subtree.path() + "/output";
+    String archive = subtree.path() + "/archive";
+    int fileCount = pickElement(REUSED_FILE_COUNTS);
+    Runnable writer =
+        () -> {
+          for (int round = 0; round < REUSE_ROUND_COUNT && !stopRequested.getAsBoolean(); round++) {
+            subtree.executeUntilAnswered(new Call.CreateDirectory(output));
+            executeCalls(subtree, fileCount, index -> generateOverwrite(output, index));
+            sleepUpTo(lagBound.multipliedBy(10));
+            var deleteArchive = new Call.Delete(archive, true);
+            var renameAway = new Call.Rename(output, archive, false);
+            var deleteOutput = new Call.Delete(output, true);
+            pickElement(
+                    List.<List<Call>>of(
+                        List.of(deleteOutput),
+                        List.of(deleteArchive, renameAway),
+                        List.of(deleteArchive, renameAway, new Call.Rename(archive, output, false)),
+                        List.of(
+                            deleteOutput,
+                            new Call.Put(output, new Content(getRandom().nextLong(), 1), false),
+                            deleteOutput)))
+                .forEach(subtree::executeUntilAnswered);
+          }
+        };
+    sendQueriesUntil(
+        startThreads(1, writer),
+        subtree,
+        () ->
+            generateQuery(subtree.path(), getRandom().nextBoolean() ? output : archive, fileCount),
         getMaxQueryInterval(fileCount));
   }
 

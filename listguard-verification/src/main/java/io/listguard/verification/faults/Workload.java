@@ -65,6 +65,7 @@ final class Workload {
     if (workerCount >= MIN_WORKERS_FOR_LARGE_SCENARIOS) {
       startWorker(this::startLargeImport, scenarios::runChangesDuringImport);
       startWorker(() -> createSubtree(Scenarios.BATCH_NAMES), scenarios::runConflictingBatches);
+      startWorker(scenarios::runReusedNames);
     }
     for (int i = 0; i < PRUNING_PROBE_COUNT; i++) {
       startWorker(this::createSubtree, probe::observePrune);
