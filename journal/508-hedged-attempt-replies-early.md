@@ -6,6 +6,9 @@
 
 **Fix.** Each attempt has a separate `reply_timeout_millis`: two thirds of the call's remaining time.
 
+Two attempts that claimed one key at the same instant also aborted each other, and neither sent the DELETE. Each now tries again until its timeout.
+`DirectWriteLossTest.repeatedDeleteRequestAlsoWaitsForTheStore` showed that in CI.
+
 **Test.** Both cases of `FallbackCopyTest.hedgedAttemptAlsoWaitsForTheStore` failed before the fix.
 
 **Cost.** Such calls now take as long as their copies, and a hedge repeats those that have not ended.

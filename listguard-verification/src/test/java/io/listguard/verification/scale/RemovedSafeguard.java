@@ -20,7 +20,7 @@ public enum RemovedSafeguard {
   /** A tombstone is pruned at once, without checking the claims or the store. */
   PRUNE_VERIFICATION(
       new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
-      new Patch("bucket.read.StoreClock", "isSettled", "return true;"),
+      new Patch("bucket.read.StoreClock", "isSettled", "if ($1 >= 0) return true;"),
       new Patch(
           "bucket.rows.RowFinder",
           "findUnreferenced",

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -57,6 +58,7 @@ public record AdoptedObjectDeleter(
     FallbackCopier copier,
     ClaimSender sender) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(10);
 
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishDeletes}. */
   public CompletableFuture<Void> deleteObjects(
@@ -120,7 +122,26 @@ public record AdoptedObjectDeleter(
       this.deadlineNanos = deadlineNanos;
     }
 
+    /** Concurrent attempts of a request can abort each other's claims, so each tries again. */
     CompletableFuture<Void> deleteSiblings(long directoryId, Set<String> keys) {
+      var conflictCount = new AtomicInteger();
+      return Futures.repeatWhile(
+          () ->
+              tryDeleteSiblings(directoryId, keys)
+                  .thenCompose(
+                      complete ->
+                          complete || reply.isDone()
+                              ? completedFuture(false)
+                              : Futures.backOff(
+                                      recorder.scheduler(),
+                                      conflictCount.getAndIncrement(),
+                                      INITIAL_RETRY_DELAY,
+                                      POLL_INTERVAL)
+                                  .thenApply(unused -> true)));
+    }
+
+    /** Returns false if a claim has conflicted. */
+    private CompletableFuture<Boolean> tryDeleteSiblings(long directoryId, Set<String> keys) {
       Index index = recorder.index();
       Function<String, RowAddress> locateRelease =
           key ->
@@ -138,10 +159,10 @@ public record AdoptedObjectDeleter(
                       ? rowFinder
                           .findRows(keys, locateRelease)
                           .thenCompose(releases -> deleteReleased(keys, releases))
-                      : completedFuture(null));
+                      : completedFuture(true));
     }
 
-    private CompletableFuture<Void> deleteReleased(
+    private CompletableFuture<Boolean> deleteReleased(
         Set<String> keys, Map<String, StoredRow> releases) {
       Set<String> awaitedKeys = new LinkedHashSet<>(keys);
       List<ClaimAttempt> attempts = new ArrayList<>();
@@ -164,15 +185,16 @@ public record AdoptedObjectDeleter(
     }
 
     CompletableFuture<Void> deletePage(DeletedSubtreeScanner.Page page) {
-      return copyAndDelete(completedFuture(page.files()), page.attempts(), page.keys());
+      return copyAndDelete(completedFuture(page.files()), page.attempts(), page.keys())
+          .thenRun(() -> {});
     }
 
     /**
      * Sends {@code attempts} even if {@code files} cannot be copied, because a later DELETE can
      * lose a write, and a missing copy only fails a read. Then waits for the other sibling {@code
-     * keys}.
+     * keys}. Returns false, without that wait, unless every attempt was sent.
      */
-    private CompletableFuture<Void> copyAndDelete(
+    private CompletableFuture<Boolean> copyAndDelete(
         CompletableFuture<List<Entry>> files, List<ClaimAttempt> attempts, Set<String> keys) {
       var copied = new CompletableFuture<Void>();
       completeWithin(
@@ -191,12 +213,19 @@ public record AdoptedObjectDeleter(
                       reply.isDone() ? List.of() : Lists.transform(attempts, List::of)))
           .thenCompose(
               sent -> {
+                if (sent.size() < attempts.size()) {
+                  return completedFuture(false);
+                }
                 sent.forEach(attempt -> unsentKeys.remove(attempt.key()));
-                return rowFinder.findOwned(unsentKeys);
-              })
-          .thenCompose(
-              owned ->
-                  owned.isEmpty() ? completedFuture(null) : awaitAcknowledgements(owned.keySet()));
+                return rowFinder
+                    .findOwned(unsentKeys)
+                    .thenCompose(
+                        owned ->
+                            owned.isEmpty()
+                                ? completedFuture(null)
+                                : awaitAcknowledgements(owned.keySet()))
+                    .thenApply(unused -> true);
+              });
     }
 
     /** An earlier attempt of the same request may still be deleting {@code keys}, on any node. */
