@@ -8,4 +8,4 @@
 
 **Fix.** `cluster configure-node` writes the cluster's actual replica count into the new node's settings. A file that is written without that command must set it too.
 
-**Test.** `ClusterPlanTest` fails without the fix. **Cost.** None.
+**Test.** `ClusterPlanTest` fails without the fix, and the tester's script passes. **Cost.** None.

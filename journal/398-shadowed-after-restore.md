@@ -14,5 +14,9 @@ Leaving the search to `fsck` misses directories too, because it limits the pages
 
 **Tests.** `RestoreTest.aFileThatALaterDirectoryShadowsKeepsAName`, for a restore and a recovery, and `aShadowedObjectIsReportedIfItsDirectoryIsOnALaterPage`.
 
+Seeds 0 to 519 of both `RestoreModelTest` cases then passed.
+
 **Cost.** `restore` and `recover` list the whole bucket before the cluster serves: one request for each directory and each 1,000 keys, 16 directories at a time.
-That is at least 2 million requests for 2 billion objects. The duration was not measured.
+That is at least 2 million requests for 2 billion objects. An independent tester (a model) measured it on a shared machine (review-d 7): beside 2 billion simulated objects, a restore had listed
+34,000 of 2,270,000 directories after 180 s, at up to 700 a second. That implies an hour or more without service, and an interruption starts the scan again.
+The fix stays, because without it a live file is reported as removed. Scanning after the cluster has begun to serve was not tried.

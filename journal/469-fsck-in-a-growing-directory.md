@@ -6,6 +6,6 @@
 
 **Fix.** The second check continues until it has covered the last key of the first.
 
-**Test.** `FsckTest.findingsSurviveFilesThatAreAddedBeforeTheSecondCheck`, for a page of entries and a page of the store.
+**Test.** `FsckTest.findingsSurviveFilesThatAreAddedBeforeTheSecondCheck`, for a page of entries and a page of the store. It fails without the fix.
 
 **Cost.** One more page for each 1,000 names that were added within the page's range.

@@ -9,6 +9,6 @@ Correcting them had no effect, because each node had stored its first list of fo
 
 **Fix.** The step and the nodes' error name `cluster.peers`. A node recomputes topology version 0 at each start until it has a term. The nodes cannot infer the members: with empty disks, a removed node looks like one that has not started.
 
-**Test.** `TopologyStoreTest.peersCanBeCorrectedOnlyUntilTheClusterIsFounded`. The tester's script follows the old step, so it still cannot pass. The new step has not been run on real processes.
+**Test.** `TopologyStoreTest.peersCanBeCorrectedOnlyUntilTheClusterIsFounded`. The tester's script passes on real processes since it was adapted to the new step.
 
 **Cost.** None.
