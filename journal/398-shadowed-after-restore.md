@@ -20,3 +20,4 @@ Seeds 0 to 519 of both `RestoreModelTest` cases then passed.
 That is at least 2 million requests for 2 billion objects. An independent tester (a model) measured it on a shared machine (review-d 7): beside 2 billion simulated objects, a restore had listed
 34,000 of 2,270,000 directories after 180 s, at up to 700 a second. That implies an hour or more without service, and an interruption starts the scan again.
 The fix stays, because without it a live file is reported as removed. Scanning after the cluster has begun to serve was not tried.
+`RestoreTest.aRestoreDoesNotWaitForAListingOfEveryUntouchedDirectory` is expected to fail.

@@ -11,3 +11,6 @@
 **Test.** `LockTimeoutTest` pauses the coordinator for 3 s at each prepare.
 
 **Cost.** In those 30 s, a lock whose release is lost blocks its names for up to 6 s. A node that needs over 6 s still commits nothing, and calls on saturated machines still time out.
+
+**What it broke.** P52 promises an abort after 1.5 s, and a partition cannot tell a slow coordinator from a silent one while its node answers pings.
+`LockTimeoutTest.coordinatorThatIsSilentAgainIsAbortedAfterTheBaseTimeout` is expected to fail. The fix stays, because without it such a node commits nothing.

@@ -490,6 +490,24 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  @KnownIssue(id = "review-d 7", failure = "LIST requests of the restore")
+  void aRestoreDoesNotWaitForAListingOfEveryUntouchedDirectory() throws IOException {
+    int directoryCount = 1000;
+    for (int i = 0; i < directoryCount; i++) {
+      fixture.bucket.putObject("untouched/" + i + "/file", "");
+    }
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    long initialCount = fixture.bucket.getRequestCount(S3Operation.LIST);
+    restoreBackup(file);
+
+    assertThat(fixture.bucket.getRequestCount(S3Operation.LIST) - initialCount)
+        .as("LIST requests of the restore")
+        .isLessThan(directoryCount);
+  }
+
+  @Test
   void anObjectThatHidesItsPrefixFromListingsRemovesNoFile() throws IOException {
     createFiles();
     fixture.createDirectory("/d/empty");

@@ -1,14 +1,18 @@
 package io.listguard.server.index.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LockTimeoutTest {
@@ -18,15 +22,28 @@ class LockTimeoutTest {
   private final SimulatedCluster<Index> cluster =
       new SimulatedCluster<>(world, 100, (scheduler, transactions) -> transactions.getIndex());
 
-  @Test
-  void coordinatorThatIsAlwaysSlowerThanTheBaseTimeoutCommitsItsRetry() {
+  @BeforeEach
+  void timeOutOneTransaction() {
     var leader = cluster.getNode(0);
     cluster.getGroups().forEach(group -> group.elect(leader.process(), leader.transactions()));
     world.runFor(Duration.ofSeconds(1));
     cluster.setRequestFilter(this::pauseCoordinatorAtPrepare);
 
     assertThatThrownBy(this::putInTwoPartitions).hasMessageContaining("timed out");
+  }
+
+  @Test
+  void coordinatorThatIsAlwaysSlowerThanTheBaseTimeoutCommitsItsRetry() {
     assertThatCode(this::putInTwoPartitions).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(id = "P52", failure = "abort after the base timeout")
+  void coordinatorThatIsSilentAgainIsAbortedAfterTheBaseTimeout() {
+    assertThat(catchThrowable(this::putInTwoPartitions))
+        .as("abort after the base timeout")
+        .isNotNull()
+        .hasMessageContaining("timed out");
   }
 
   private PeerRequest pauseCoordinatorAtPrepare(PeerRequest request) {
