@@ -8,6 +8,11 @@
 | A gateway acknowledged the key's delete while a directory had its name, or a file that of an ancestor. That entry was then removed. | Such a delete recorded nothing. | It hides the earlier versions, as the delete of an absent key does. Older gateways do not. |
 | The producer deleted its object, and the import's LIST still showed it. | The import relied on one LIST. | Each added file gets the two checks of a repeated import. Until they end, about 2 L later, the file is listed and unreadable. |
 
+The same tester found a write that stayed hidden (review-c 4). It had the key of a renamed or deleted file, which still owned that key, so the import skipped it and ended.
+The import now runs again until the key is free, and gives up after the temporary copy delay plus four times a delete's duration. `newDirectoryHidesNoRewriteOfARenamedFile` failed without that.
+
+A review of every removal found one more gap, by reading and without a test. A delete that was located before the directory existed, and then stalled for a lag bound, writes another kind of retained row. The commit now depends on both kinds.
+
 **Tests.** `AdjacentDirectWriteTest.newDirectoryShowsNoDeletedWriteWhoseNameWasReused` and `newDirectoryKeepsNoEarlierWriteThatItsProducerDeleted` failed without the fixes.
 
 **Cost.** A retained tombstone for each subdirectory of a directory that is deleted as empty, two more requests for a gateway's delete of a directory's name, and a task for each added file. None was timed.

@@ -25,6 +25,7 @@ import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.common.ConflictException;
@@ -41,11 +42,14 @@ import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Adds the files that a producer wrote under a path before a client put a directory there, which
@@ -65,6 +69,9 @@ final class EarlierWriteImporter {
   private final String prefix;
   private final long firstSecond;
   private final long lastSecond;
+
+  /** Whether the key of an object that could be added still belongs to an earlier version. */
+  private volatile boolean foundOwnedKey;
 
   /** {@code row} holds a task whose scan may start. */
   EarlierWriteImporter(ImportScanner scanner, DirectoryViewReader views, StoredRow row) {
@@ -96,15 +103,28 @@ final class EarlierWriteImporter {
     }
     var since = new AtomicLong();
     return ListPages.visit(
-        request -> {
-          since.set(index.getLatestTimestamp());
-          return scanner.probe().listPage(request);
-        },
-        ListRequest.ofPrefix(prefix),
-        page ->
-            removeHidden(page.objects().stream().filter(this::isCandidate).toList())
-                .thenCompose(objects -> importPage(objects, since.get()))
-                .thenApply(unused -> true));
+            request -> {
+              since.set(index.getLatestTimestamp());
+              return scanner.probe().listPage(request);
+            },
+            ListRequest.ofPrefix(prefix),
+            page ->
+                removeHidden(page.objects().stream().filter(this::isCandidate).toList())
+                    .thenCompose(objects -> importPage(objects, since.get()))
+                    .thenApply(unused -> true))
+        .thenRun(
+            () -> {
+              if (foundOwnedKey && !isOverdue()) {
+                throw new ConflictException("An earlier version owns a key under " + prefix);
+              }
+            });
+  }
+
+  /** The work that owns a key may need an operator, who is then told of the hidden object. */
+  private boolean isOverdue() {
+    ReconcilerConfig config = scanner.recorder().config();
+    return scanner.clock().estimateTime().earliestSecond() - lastSecond
+        > config.temporaryCopyDelay().plus(config.getDeleteDuration().multipliedBy(4)).toSeconds();
   }
 
   /** The removal of a directory in a temporary one leaves no retained tombstone. */
@@ -148,6 +168,7 @@ final class EarlierWriteImporter {
     private final List<String> keys;
     private final long since;
     private final long timestamp;
+    private final Set<String> ownedKeys = new HashSet<>();
     private final Transaction transaction = index.beginBackgroundTransaction();
 
     /**
@@ -165,15 +186,9 @@ final class EarlierWriteImporter {
     CompletableFuture<Void> run() {
       return requireNoPendingRemoval()
           .thenCompose(unused -> rowFinder.findOwned(keys))
-          .thenCompose(
-              owned ->
-                  requireNoLaterDelete()
-                      .thenCompose(
-                          unused ->
-                              removeHidden(
-                                  objects.stream()
-                                      .filter(object -> !owned.containsKey(object.key()))
-                                      .toList())))
+          .thenAccept(owned -> ownedKeys.addAll(owned.keySet()))
+          .thenCompose(unused -> requireNoLaterDelete())
+          .thenCompose(unused -> removeHidden(objects))
           .thenCompose(
               visible ->
                   visible.isEmpty()
@@ -207,14 +222,21 @@ final class EarlierWriteImporter {
 
     /** The delete of an absent key writes its retained tombstone, and then looks for an entry. */
     private CompletableFuture<Void> requireNoLaterDelete() {
+      List<RowAddress> addresses =
+          keys.stream()
+              .flatMap(
+                  key ->
+                      Stream.of(
+                          rowKeys.locateRetainedAtPath(key), rowKeys.locateRetainedObject(key)))
+              .toList();
       return rowFinder
-          .findRows(keys, rowKeys::locateRetainedAtPath)
+          .findRows(addresses, address -> address)
           .thenAccept(
               retained -> {
                 retained.values().forEach(tombstone -> tombstone.requireUnchanged(transaction));
-                keys.stream()
-                    .filter(key -> !retained.containsKey(key))
-                    .forEach(key -> rowKeys.locateRetainedAtPath(key).requireAbsent(transaction));
+                addresses.stream()
+                    .filter(address -> !retained.containsKey(address))
+                    .forEach(address -> address.requireAbsent(transaction));
               });
     }
 
@@ -268,6 +290,10 @@ final class EarlierWriteImporter {
         if (missingNames.isEmpty()
             ? view.getSlot(name).getVersion() == 0
             : !hidesObjectUnder(view.getSlot(missingNames.get(0)), object)) {
+          if (ownedKeys.contains(object.key())) {
+            foundOwnedKey = true;
+            continue;
+          }
           Entry.Builder file = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
           // The renames that brought the directory to this path did not move the object.
           long renameSecond = view.directory().getRenameDates().findLastRename(file.build());

@@ -160,6 +160,15 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
+  void newDirectoryHidesNoRewriteOfARenamedFile() {
+    world.await(client.renameAsync("/staging", "/output"));
+    bucket.putObject("staging/first", "second job");
+    world.await(client.createDirectoryAsync("/staging"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("output/first", "staging/first");
+  }
+
+  @Test
   @KnownIssue(id = "K11 (c)", failure = "the earlier write")
   void earlierWriteFollowsTheRenameOfANewDirectory() {
     bucket.putObject("staging/day/direct", "second job");
