@@ -492,11 +492,11 @@ class RestoreTest extends RandomWorkloadTestBase {
   @Test
   @KnownIssue(id = "review-d 7", failure = "LIST requests of the restore")
   void aRestoreDoesNotWaitForAListingOfEveryUntouchedDirectory() throws IOException {
+    createFiles();
     int directoryCount = 1000;
     for (int i = 0; i < directoryCount; i++) {
       fixture.bucket.putObject("untouched/" + i + "/file", "");
     }
-    createFiles();
     Path file = writeBackup("backup");
     replaceCluster();
     long initialCount = fixture.bucket.getRequestCount(S3Operation.LIST);
