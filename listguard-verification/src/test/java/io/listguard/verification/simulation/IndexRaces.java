@@ -46,10 +46,10 @@ record IndexRaces(RaceDriver driver) {
     boolean split = driver.takeVariantBit();
     boolean refused = driver.takeVariantBit();
     if (refused) {
-      driver.runCalls(new Call.CreateDirectory(path));
+      driver.runCalls(createOnePartitionWrite(path));
     }
     Gate firstAttempt = driver.gates.delayNext(MUTATION);
-    driver.runCalls(new Call.CreateDirectory(path), new Call.Delete(path, false));
+    driver.runCalls(createOnePartitionWrite(path), new Call.Delete(path, false));
     driver.awaitMessages(firstAttempt);
     if (split) {
       driver.splitRoot();
@@ -209,7 +209,11 @@ record IndexRaces(RaceDriver driver) {
 
   /** The name is no prefix of another, whose lookup would wait for a delayed resolution. */
   private void writeInOnePartition() {
-    driver.runCalls(new Call.Put("/written", new Content(0, 0), /* overwrite= */ true));
+    driver.runCalls(createOnePartitionWrite("/written"));
+  }
+
+  private static Call createOnePartitionWrite(String path) {
+    return new Call.Put(path, new Content(0, 0), /* overwrite= */ false);
   }
 
   /** Creates {@code count} directories in the root, and returns a rename of each. */
@@ -257,7 +261,7 @@ record IndexRaces(RaceDriver driver) {
     for (int i = 0; i < 30; i++) {
       driver.runCalls(new Call.Lookup("/"));
     }
-    driver.runCalls(new Call.CreateDirectory(path));
+    driver.runCalls(createOnePartitionWrite(path));
     SimulatedGroup sequencer = driver.deployment.cluster.getGroups().get(0);
     sequencer.setReplyDelay(Duration.ofMillis(500));
     driver.moveSequencer(CLIENT_NODE);
