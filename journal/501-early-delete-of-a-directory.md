@@ -28,6 +28,9 @@ In each row, the history with that hidden write and the one without it give the 
 Imported directories, and the part of a directory that is not deleted within two thirds of the client's timeout, keep the late DELETE.
 
 **Tests.** In `DirectWriteLossTest`, two delays each of `rewriteAfterARecursiveDeleteSurvives` and `rewriteAfterTheDeleteOfAClientsFileSurvives`, and `oldKeyThatItsProducerHasDeletedGetsNoDelete`, failed before the fix.
-`rewriteThatNoRequestShowsSurvivesARename` aims at the window that remains.
+`rewriteThatNoRequestShowsSurvivesARename` and `...ARecursiveDelete` aim at the windows that remain. A rename's DELETE comes about 3.5 L after the call, as it did before; the manual said 2 L.
+
+`bin/simulate --step 3 2 400` lost 13 of 6,329 direct writes before entries 500 to 508, and 10 of 6,284 with all but the retry of entry 508. An earlier version lost 17, so the sample shows no difference.
+Five seeds raised a lag alarm before, and none after. `verify faults` was not compared.
 
 **Cost.** Such a delete waits for a LIST, a fallback copy (entry 502), a HEAD and a DELETE of each object, for up to two thirds of the client's timeout. Latency was not measured.

@@ -9,5 +9,6 @@
 **A wrong test.** The expected-failure test of entry 416 never made the claim. It failed only because it did not expect the ownership object, and passed on the old code once that was corrected.
 
 **Test.** Three of the five cases of `AdoptedMarkerTest.markerThatReplacesListGuardsOwnFollowsARename` failed before the fix, with and without a claim.
+So did two of `markerThatStopsListGuardsOwnFollowsARename`, which has the order of seed 22679.
 
 **Cost.** One more LIST for each renamed or deleted merged directory with a marker row. Its scan can wait for a delete of its marker, about 3 L.

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.server.index.format.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,32 @@ class AdoptedMarkerTest {
     addDirectory("later");
     assertThatThrownBy(() -> deleteLastChild("/t/d")).hasMessageContaining("not empty");
     fixture.assertConvergesTo(Map.of("t/d/", "later", "t/kept", "kept"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 8, 25})
+  void markerThatStopsListGuardsOwnFollowsARename(int renameDelaySeconds) {
+    fixture.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    fixture.bucket.putObject("a/c/f", "f");
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(3));
+    fixture.deletePath("/a/c/f");
+    // This HEAD follows the claim for ListGuard's own marker, and prevents its PUT.
+    var written = new AtomicBoolean();
+    fixture.bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("headObject")
+              && arguments[0].equals("a/c/")
+              && !written.getAndSet(true)) {
+            fixture.bucket.putObject("a/c/", "content");
+          }
+        });
+    assertThat(fixture.world.runUntil(written::get, Duration.ofMinutes(2))).isTrue();
+    assertThat(fixture.cluster.countRows(Table.CLAIM)).isPositive();
+    fixture.world.runFor(Duration.ofSeconds(renameDelaySeconds));
+
+    fixture.renamePath("/a", "/b");
+
+    fixture.assertConvergesTo(Map.of("b/c/", "content"));
   }
 
   /** The first delay decides whether the claim of ListGuard's own marker has ended. */

@@ -182,6 +182,27 @@ class DirectWriteLossTest {
     rewriteAfterRename();
   }
 
+  @Test
+  void rewriteThatOnlyHeadShowsSurvivesARecursiveDelete() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.OVERWRITE_LAG.key(), "0s"));
+    rewriteAfterRecursiveDelete();
+  }
+
+  @Test
+  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
+  void rewriteThatNoRequestShowsSurvivesARecursiveDelete() {
+    rewriteAfterRecursiveDelete();
+  }
+
+  /** Under an exclusive path the DELETE follows the reply. */
+  private void rewriteAfterRecursiveDelete() {
+    fixture.deletePath("/exclusive");
+    awaitReleaseOfOldKey();
+    bucket.putObject("exclusive/f", "new");
+
+    assertSurvives("exclusive/f", "new");
+  }
+
   private void rewriteAfterRename() {
     fixture.renamePath("/d/f", "/d/g");
     awaitReleaseOfOldKey();

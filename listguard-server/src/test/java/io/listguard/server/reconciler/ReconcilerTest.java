@@ -136,6 +136,8 @@ class ReconcilerTest {
     assertThat(copyCount.getAsLong()).isStrictlyBetween(0L, (long) fileCount);
     paced.world.runFor(Duration.ofSeconds(30));
     assertThat(copyCount.getAsLong()).isEqualTo(fileCount);
+    // A file can also have a fallback copy.
+    assertThat(paced.bucket.getRequestCount(S3Operation.COPY)).isLessThanOrEqualTo(2L * fileCount);
   }
 
   @Test
