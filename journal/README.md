@@ -182,6 +182,8 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [327](327-ancestor-file-lookup.md) A restricted gateway returned a file outside its rights
 - [328](328-date-condition-after-rename.md) Date conditions ignored a rename
 - [329](329-open-gateway-limits.md) Storage classes in listings, and unknown headers
+- [600](600-forked-invocation-ids.md) Forked pyarrow workers' deletes and moves had no effect
+- [601](601-paging-until-an-empty-page.md) Paging until an empty page lists a renamed file twice
 
 ### Clients, Hadoop and Spark
 
@@ -213,6 +215,20 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [365](365-dynamic-overwrite-custom-location.md) A dynamic overwrite with a custom location still failed
 - [366](366-failed-table-overwrite.md) A failed `saveAsTable` overwrite loses the table (open)
 - [367](367-cold-writers-and-leads.md) 6,000 cold writers, a comparison with a local directory, and leads that were only read
+- [540](540-table-overwrite-drops-first.md) A failed `saveAsTable` overwrite lost the table
+- [541](541-attributes-that-head-omits.md) A rename's copy lost a KMS context and an unreadable lock
+- [542](542-upload-dated-at-its-start.md) A delete takes a multipart upload that completes after it (open)
+- [543](543-stock-overwrite-deletes-first.md) A failed overwrite with the stock committer lost the old files
+- [544](544-directories-of-a-replaced-attempt.md) A replaced task attempt published its empty directories
+- [545](545-ignore-beside-a-staging-directory.md) An `ignore` job fails beside another job's staging directory (open)
+- [546](546-failed-lease-renewal.md) One failed renewal could end an upload lease
+- [547](547-watch-on-a-silent-node.md) `waitForPath` could return 10 s late
+- [548](548-vectored-read-after-close.md) A vectored read wrote to its buffer after `close()`
+- [549](549-unbounded-rename-loop.md) `FileSystem.rename` could repeat without a bound
+- [550](550-stock-commit-to-an-absent-output.md) A subclass of the stock committer published no rows
+- [551](551-repeated-stock-commit.md) A repeated stock job commit lost files
+- [552](552-retries-of-thousands-of-writers.md) 6,000 writers cause no hang or retry storm in the client
+- [553](553-client-of-a-bucket-copy.md) A client of a copy of the bucket destroyed a file
 
 ### Replication, backup and security
 
@@ -246,6 +262,16 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [397](397-slow-batch-delete.md) A slow batch delete could outlast a restore
 - [398](398-shadowed-after-restore.md) A file that is renamed twice after the backup can be shadowed after the restore
 - [399](399-backup-misses-late-hold.md) A backup did not wait for a hold that started late
+- [560](560-revocation-objects-stay.md) Revocation objects stayed in an idle bucket
+- [561](561-protections-lost-with-the-index.md) `recover` lost all protections, and a restore those since the backup
+- [562](562-late-erase-request.md) A late request erased the restored index
+- [563](563-slow-coordinator-never-commits.md) A slow node committed no transaction over several partitions
+- [564](564-restore-under-a-hidden-prefix.md) A restore on MinIO dropped the files under a producer's object
+- [565](565-token-issued-during-a-restore.md) A revoked `initial-admin` issued a lasting token during a restore
+- [566](566-marker-after-a-restore.md) A renamed directory lost its producer's marker in a restore
+- [567](567-downloaded-snapshot-without-checksum.md) A follower took an intact download for a corrupt snapshot
+- [568](568-replaced-cluster-serves-again.md) A replaced cluster served its old index again
+- [569](569-membership-on-a-loaded-machine.md) `verify membership` has failed calls on a loaded machine
 
 ### Reconciler
 
@@ -266,6 +292,15 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [414](414-deletes-that-hit-direct-writes.md) The reconciler deleted or overwrote direct writes
 - [415](415-limits-of-a-store.md) Four known bugs that stay open
 - [416](416-marker-under-a-claim.md) A producer's marker does not follow a rename while a claim owns its key
+- [500](500-fallback-copies-by-version.md) K3: A renamed file was lost when its producer reused the old key
+- [501](501-early-delete-of-a-directory.md) K1: The delete of a directory destroyed its producer's next job
+- [502](502-grace-after-an-early-delete.md) review-b 1, P28: What the early DELETE broke
+- [503](503-marker-at-an-owned-key.md) simulation 1: A producer's marker did not follow a rename
+- [504](504-read-removes-a-rewritten-file.md) core-b 1: A failed read removed the entry of a rewritten file
+- [505](505-marker-missing-from-a-later-page.md) core-b 3: A later page omitted the markers of a renamed directory
+- [506](506-stricter-direct-writer-checks.md) K43, K46: The checkers excused losses that are fixed
+- [507](507-rename-soon-after-a-rollback.md) core-b 5: A rename soon after a rollback misses an earlier overwrite
+- [508](508-hedged-attempt-replies-early.md) review-c 3: A hedged attempt was answered before the copies and deletes
 
 ### Index and listings
 
@@ -283,6 +318,14 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [441](441-late-unprotect.md) tools 1: One unprotect applied twice and removed a later protection
 - [442](442-rename-past-the-path-limit.md) gateway 12: Renames made a path longer than any request can name
 - [443](443-fallback-copy-of-a-renamed-file.md) K3: A renamed file was lost when its producer reused the old key
+- [520](520-new-directory-hides-a-write.md) K11 (a, c): A new directory hid a producer's earlier write
+- [521](521-stale-rename-adopts.md) A refused rename adopted its destination
+- [522](522-unrelated-batch-refuses-paging.md) clients-b 4: A job's commit refused the paging of another table
+- [523](523-merged-directory-above-the-key-limit.md) K22: A merged directory of over 1,000,000 keys could not be listed
+- [524](524-absent-delete-has-no-retry-token.md) A delayed attempt of a delete that had found nothing undid later writes
+- [525](525-top-level-removals-wait.md) K11 (b): The removal of a client's top-level path hid a later write
+- [526](526-open-index-limits.md) K10, gateway 12, K35, K24, K31, K17: Why they stay open
+- [527](527-earlier-write-import-adds-deleted-files.md) review-c 1 and 2: The import of earlier writes added deleted files
 
 ### Import, fsck and the CLI
 
@@ -301,6 +344,14 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [472](472-standard-streams-and-modes.md) File commands damaged local output, modes and files
 - [473](473-marker-written-after-its-delete.md) A marker's delete covered a later direct write
 - [474](474-guard-misses-a-replaced-ancestor.md) A stream created its deleted directory again
+- [580](580-import-of-a-directory-that-became-a-file.md) An import kept a directory that a producer had replaced by a file
+- [581](581-convergence-beside-hidden-objects.md) `await-converged` succeeded beside hidden objects
+- [582](582-import-omitted-hidden-objects.md) `import` did not name every hidden object
+- [583](583-fsck-by-directory-id.md) `fsck` skipped renamed directories, and stopped at a long path
+- [584](584-get-through-a-link-to-a-descriptor.md) `get` through a link to `/dev/stdout` replaced the redirected file
+- [585](585-files-that-minio-does-not-list.md) On MinIO, `import` and `fsck --repair` dropped intact files
+- [586](586-weak-tests.md) Tests that had lost their strictness, and planted defects that no test noticed
+- [587](587-triggers-in-the-fault-run.md) The fault run lacked the triggers of later bugs
 
 ### Membership and settings
 
