@@ -12,3 +12,4 @@
 The short run in CI has none of them, so its load is unchanged. None was run against a build that still has the bugs.
 
 **Runs.** One of 100 s with all four, on a machine with a load average of about 50, had no violation in 22,227 checked operations. With a log of 16 MiB, its nodes had no snapshot yet, so the default with that fault became 4 MiB.
+A second run, of 70 s with a log of 1 MiB, also had no violation, and its first snapshots followed its last fault. So neither run corrupted a snapshot. The report's `corrupt_snapshot_count` shows whether a run did.

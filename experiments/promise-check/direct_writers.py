@@ -90,6 +90,7 @@ class Subtree:
         self.outcomes, self.events, self.faults = [[]], [], []
         self.client_keys, self.changed_directories = set(), set()
         self.last_call_time, self.counts, self.changed_after_backup = 0, collections.Counter(), []
+        self.possible_directories, self.required_directories, self.restorable_directories = set(), set(), set()
         self.answer_intervals, self.headers_before_restore, self.keepable_bodies = [], {}, set()
 
     def log_event(self, *fields):
@@ -129,6 +130,8 @@ class Subtree:
             if earlier.path == path:
                 earlier.required, earlier.deletable, earlier.replaced_directly = False, True, True
         self.outcomes[0].append(version)
+        self.possible_directories.update(get_ancestors(path))
+        self.restorable_directories.update(get_ancestors(path))
         self.log_event("direct", path, version.body, "multipart" if version.multipart else "")
         self.counts["direct writes of deleted keys" if reuses_key else "direct writes"] += 1
 
@@ -181,9 +184,11 @@ class Subtree:
                 self.events[-1] += " (first call after the backup)"
                 for version in self.outcomes[0]:
                     version.restorable_paths = {version.path}
+                self.restorable_directories = set(self.possible_directories)
             self.changed_after_backup += paths
         self.client_keys.update(paths)
         self.client_keys.update(version.path for version in self.outcomes[0] if any(covers_path(target, version.path) for target in paths))
+        self.update_directories(operation, paths, outcome)
         if outcome == "UNKNOWN":
             self.outcomes.append(copy.deepcopy(self.outcomes[0]))
         if outcome in ("OK", "UNKNOWN"):
@@ -194,17 +199,47 @@ class Subtree:
             self.changed_directories.add("")
             self.client_keys.update(version.path for version in self.outcomes[0])
 
-    def is_modelled(self, key):
-        """The model has only files, and the gateway also lists the markers of empty directories."""
-        return key != self.root + "anchor" and not key.endswith("/")
+    def update_directories(self, operation, paths, outcome):
+        """Only a delete or a rename of a directory rules it out, because an emptied one may stay."""
+        if operation == "import":
+            return
+        source, destination = paths[0], paths[-1]
+        moved = {destination + directory[len(source):] for directory in self.possible_directories if covers_path(source, directory)}
+        self.required_directories = {directory for directory in self.required_directories if not any(
+            covers_path(directory, path) or covers_path(path, directory) for path in paths)}
+        if outcome == "OK" and operation in ("rename", "delete_tree", "rmdir"):
+            self.possible_directories -= {directory for directory in self.possible_directories if covers_path(source, directory)}
+        if outcome in ("OK", "UNKNOWN") and operation in ("put", "mkdir", "rename"):
+            self.possible_directories.update(get_ancestors(destination), moved if operation == "rename" else [])
+        if outcome == "OK" and operation == "mkdir":
+            self.required_directories.add(source)
+        # A directory that was deleted as empty shows again if it has an object that was not listed yet.
+        self.possible_directories.update(directory for version in self.outcomes[0] if version.path and operation == "rmdir"
+                                         for directory in get_ancestors(version.path))
+        self.restorable_directories |= self.possible_directories
+
+    def split_listing(self, listed):
+        """Returns the ETag of each file, and the directory markers, by their paths in the subtree."""
+        etags = {key[len(self.root):]: etag for key, etag in listed if key != self.root + "anchor"}
+        return {path: etag for path, etag in etags.items() if not path.endswith("/")}, [path for path in etags if path.endswith("/")]
+
+    def find_marker_faults(self, objects, markers):
+        """The load puts no marker, so the gateway lists one for exactly the empty directories."""
+        shown = {directory for path in [*objects, *markers] for directory in get_ancestors(path)}
+        faults = [("directory reappeared", marker) for marker in markers if marker not in self.possible_directories]
+        faults += [("marker of a directory with children", marker) for marker in markers
+                   if any(path != marker and path.startswith(marker) for path in [*objects, *markers])]
+        return faults + [("directory missing", directory) for directory in sorted(self.required_directories - shown)]
 
     def check_listing(self, phase, final=False):
         start_time = time.time()
         listed = self.cluster.gateway.list_objects(self.root, self.generator.choice([2, 1000]), self.generator.choice([1, 2]))
-        objects = {key[len(self.root):]: etag for key, etag in listed if self.is_modelled(key)}
+        objects, markers = self.split_listing(listed)
         self.counts["listings"] += 1
+        self.counts["listed markers"] += len(markers)
         self.answer_intervals.append((start_time, time.time()))
         faults = min((find_listing_faults(versions, objects, start_time, final) for versions in self.outcomes), key=len)
+        faults += self.find_marker_faults(objects, markers)
         if len(dict(listed)) < len(listed):
             faults.append(("duplicate", listed))
         self.add_faults(phase, faults)
@@ -291,7 +326,8 @@ class Subtree:
                 if self.headers_before_restore.get(path, headers) != headers:
                     self.add_faults(phase, [("changed ETag or date", path, self.headers_before_restore[path], headers)])
             return
-        objects = {key[len(self.root):]: etag for key, etag in self.cluster.gateway.list_objects(self.root) if self.is_modelled(key)}
+        objects, markers = self.split_listing(self.cluster.gateway.list_objects(self.root))
+        self.add_faults(phase, [("directory reappeared", marker) for marker in markers if marker not in self.restorable_directories])
         for versions in self.outcomes:
             for version in versions:
                 if any(covers_path(path, version.path) for path in self.changed_after_backup):
