@@ -33,3 +33,5 @@ Because of that window, `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one ca
 - After a rename, showing it at its old key would bring back a renamed-away path. Adding it under the new path was designed and not built. A gateway's delete of an absent key is recorded by path,
   so after `mv a b`, `DELETE b/f`, `mv b c` nothing connects that delete to the object `a/f`, and a deleted file would be listed. It needs a tombstone slot for every such delete.
   `AdjacentDirectWriteTest.earlierWriteFollowsTheRenameOfANewDirectory` is expected to fail.
+
+**What it broke.** P25 hides every write that follows the creation, and one of the first 2 s is now listed. `newDirectoryHidesAWriteThatFollowsItsCreation` is expected to fail. Letting the creation wait for the store's clock, as a delete does, was not tried.

@@ -14,5 +14,6 @@ The import now runs again until the key is free, and gives up after the temporar
 A review of every removal found one more gap, by reading and without a test. A delete that was located before the directory existed, and then stalled for a lag bound, writes another kind of retained row. The commit now depends on both kinds.
 
 **Tests.** `AdjacentDirectWriteTest.newDirectoryShowsNoDeletedWriteWhoseNameWasReused` and `newDirectoryKeepsNoEarlierWriteThatItsProducerDeleted` failed without the fixes.
+What remains of review-c 2 is `newDirectoryNeverListsAnEarlierWriteAfterItsProducerDeletedIt`, which is expected to fail.
 
 **Cost.** A retained tombstone for each subdirectory of a directory that is deleted as empty, two more requests for a gateway's delete of a directory's name, and a task for each added file. None was timed.

@@ -169,6 +169,31 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
+  @KnownIssue(id = "review-c 2", failure = "files after the producer's delete")
+  void newDirectoryNeverListsAnEarlierWriteAfterItsProducerDeletedIt() {
+    bucket.putObject("staging/day/attempt", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(LAG);
+    bucket.deleteObject("staging/day/attempt");
+    world.runFor(LAG.plusSeconds(2));
+
+    assertThat(world.await(client.listAsync("/staging/day", ListOptions.RECURSIVE)))
+        .as("files after the producer's delete")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "P25", failure = "files after the later write")
+  void newDirectoryHidesAWriteThatFollowsItsCreation() {
+    world.await(client.createDirectoryAsync("/staging/day"));
+    bucket.putObject("staging/day/late", "second job");
+
+    assertThat(listFilesWhenIdle())
+        .as("files after the later write")
+        .containsExactly("staging/first");
+  }
+
+  @Test
   @KnownIssue(id = "K11 (c)", failure = "the earlier write")
   void earlierWriteFollowsTheRenameOfANewDirectory() {
     bucket.putObject("staging/day/direct", "second job");
