@@ -12,6 +12,7 @@ import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -199,6 +200,26 @@ class FsckTest {
         fixture.renamePath(destination, source);
       }
     }
+  }
+
+  @Test
+  @KnownIssue(id = "tools-b 4", failure = "the findings with a file's rename")
+  void findingSurvivesTheRenameOfItsFileIntoAVisitedDirectory() throws IOException {
+    List.of("/a", "/z").forEach(fixture::createDirectory);
+    fixture.putFile("/z/missing", "m");
+    fixture.bucket.deleteObject(fixture.explainPath("/z/missing").getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+
+    Fsck.Report report =
+        new Fsck(
+                request -> fixture.sendOverlay(request.toBuilder()),
+                delay -> fixture.renamePath("/z/missing", "/a/missing"),
+                progress -> {})
+            .checkSubtree("/", /* repair= */ false);
+
+    assertThat(report.findings().keySet())
+        .as("the findings with a file's rename")
+        .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
   }
 
   @Test
