@@ -10,7 +10,7 @@ export LC_ALL=C.UTF-8 AWS_EC2_METADATA_DISABLED=true PYTHONDONTWRITEBYTECODE=1
 export JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1
 
 trap '"$program" cluster stop --directory "$directory"' EXIT
-"$program" cluster start --directory "$directory" --base-port "$base_port" --max-lag 2s --store-nodes 1 \
+"$program" cluster start --directory "$directory" --base-port "$base_port" --max-lag 2s --store-nodes 1 --set reconciler.clock-margin=1s \
   --set store.longest-request=1s --set reconciler.ownership-grace=10s --set cluster.partitions=4 \
   --set index.split-threshold=8 --set node.threads=2 "$@"
 # shellcheck disable=SC1091

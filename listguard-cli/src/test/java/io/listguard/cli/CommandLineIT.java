@@ -52,7 +52,7 @@ class CommandLineIT {
         tar xzf target/listguard-*.tar.gz
         mkdir links
         ln -s "$PWD"/listguard-*/bin/listguard links/
-        listguard cluster start --directory "$cluster" --base-port %d --max-lag 2s \
+        listguard cluster start --directory "$cluster" --base-port %d --max-lag 2s --set reconciler.clock-margin=1s \
           --store-nodes 1 --set cluster.partitions=2 \
           --set reconciler.temporary-copy-delay-percent=100000
         """
