@@ -7,7 +7,9 @@ ID: K5. Found by: the journal (entries 161 and 413).
 - **Fix, lock.** Once a HEAD has returned a version id, the node asks for the source's retention and legal hold. After a 403 the source stays, and `await-converged` names the permissions.
 - **Fix, context.** The documentation of CopyObject says that the source's context is not copied, and no request returns it. So an SSE-KMS object whose context neither the entry nor HEAD gives stays at its key, and is named.
   `reconciler.assume-no-kms-context` states that no producer sends one.
+- **Regression.** The first version also refused a client's streamed upload, which has a second ETag and no stamp. `GatewayAttributesIT` showed it, and `CopyAttributesTest.streamedKmsUploadConverges` covers it.
 - **Test.** `CopyAttributesTest.adoptedObjectWhoseEncryptionContextIsUnknownStays` and `noCopyIsPlannedIfAnAttributeCannotBeRead`, and `StoreVariationsTest.onlyADeniedLockOfAVersionedObjectIsUnknown` against a mock.
-  Amazon S3 was not run. Five tests whose producers use a KMS key without a context now set the new setting.
+  Amazon S3 was not run. Five tests whose producers use a KMS key without a context now set the new setting, and so does `GatewayFixture`.
 - **Cost.** In a versioned bucket, two more requests for each copy of a renamed object, and two more permissions. In a bucket that encrypts with KMS by default, producers' files that are renamed
   stay readable at their old keys until the setting is set, and a producer that reuses such a key can destroy the file.
+  `CopyAttributesTest.renamedKmsObjectWithoutAContextConverges` is expected to fail (K25).

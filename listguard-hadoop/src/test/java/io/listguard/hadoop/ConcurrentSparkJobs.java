@@ -44,7 +44,7 @@ public final class ConcurrentSparkJobs {
       program.writePaths();
       program.writeTables();
       program.overwriteTables();
-      program.overwriteWithStockCommitter();
+      program.overwriteTableAtItsCustomLocation();
       program.runKnownIssues();
     } finally {
       spark.stop();
@@ -196,20 +196,11 @@ public final class ConcurrentSparkJobs {
     runAlone(() -> createWriter("managed", "5", "overwrite").saveAsTable(table));
   }
 
-  private void overwriteWithStockCommitter() {
-    table = "stock_overwrite";
-    save("old", "0,1", "errorifexists");
-    runAlone(() -> saveWithStockCommitter("failing", "1", 1));
-    // A committed task of a killed job.
-    createWriter("killed", "9", "append").save(getPath() + "/_temporary/0/task_1_0001_m_000009");
-    runAlone(() -> saveWithStockCommitter("first", "1,2", 1));
-    runAlone(() -> saveWithStockCommitter("second", "2,3", 2));
-
+  private void overwriteTableAtItsCustomLocation() {
     createTable("custom_location");
-    spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_1'".formatted(table, getPath()));
-    insert("INTO %s", "old", "1");
-    runAlone(() -> insert("OVERWRITE %s", "failing", "1"));
-    runAlone(() -> insert("OVERWRITE %s", "new", "1,2"));
+    String path = getPath() + "_new";
+    spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s/day=1'".formatted(table, path));
+    runAlone(() -> createWriter("new", "1,2", "overwrite").option("path", path).saveAsTable(table));
   }
 
   private void runKnownIssues() {

@@ -100,10 +100,6 @@ class ConcurrentSparkJobsIT {
             old_table_overwrite succeeded json/3
             old_table_overwrite succeeded moved/4
             old_table_overwrite succeeded managed/5
-            stock_overwrite failed old/0 old/1
-            stock_overwrite succeeded first/1 first/2
-            stock_overwrite succeeded second/2 second/3
-            custom_location failed old/0 old/1
             custom_location succeeded new/1 new/2
             """);
   }

@@ -57,10 +57,7 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   @Override
   public OutputCommitter setupCommitter(TaskAttemptContext context) {
     if (!atomic) {
-      OutputCommitter committer = super.setupCommitter(context);
-      return deletedPaths.isEmpty()
-          ? committer
-          : new DeferredDeleteCommitter(committer, new Path(outputPath), jobId, deletedPaths);
+      return super.setupCommitter(context);
     }
     try {
       return new SparkSqlCommitter(
@@ -72,9 +69,7 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
-    return isListGuardPath(outputPath)
-        ? deletedPaths.add(path)
-        : super.deleteWithJob(fileSystem, path, recursive);
+    return atomic ? deletedPaths.add(path) : super.deleteWithJob(fileSystem, path, recursive);
   }
 
   @Override

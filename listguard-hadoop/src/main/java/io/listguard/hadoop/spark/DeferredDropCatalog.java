@@ -14,6 +14,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.catalyst.catalog.CatalogDatabase;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogWithListener;
@@ -24,6 +25,7 @@ import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectComma
 import org.apache.spark.sql.internal.SessionState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Option;
 
 /**
  * Keeps a {@code listguard://} table until {@code mode("overwrite").saveAsTable} has committed its
@@ -148,8 +150,23 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     }
   }
 
-  private static boolean isOverlapping(CatalogTable table, Path path) {
-    var location = new Path(table.location());
+  /** The drop of a managed table also deletes its partitions, which can be anywhere. */
+  private boolean isOverlapping(CatalogTable table, Path path) {
+    return isOverlapping(new Path(table.location()), path)
+        || (table.tableType().equals(CatalogTableType.MANAGED())
+            && table.partitionSchema().fields().length > 0
+            && ScalaCalls.getSequence(
+                    CatalogTablePartition.class,
+                    sharedCatalog,
+                    "listPartitions",
+                    table.database(),
+                    table.identifier().table(),
+                    Option.empty())
+                .stream()
+                .anyMatch(partition -> isOverlapping(new Path(partition.location()), path)));
+  }
+
+  private static boolean isOverlapping(Path location, Path path) {
     return WriteCommand.containsPath(location, path) || WriteCommand.containsPath(path, location);
   }
 
@@ -178,7 +195,8 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
   /** Keeps the new files in {@code output}, which the drop of a managed table would delete. */
   private void dropReplacedTable(CatalogTable old, Path output) {
     String name = old.identifier().table();
-    if (isOverlapping(old, output) && old.tableType().equals(CatalogTableType.MANAGED())) {
+    boolean overlapsOutput = isOverlapping(old, output);
+    if (overlapsOutput && old.tableType().equals(CatalogTableType.MANAGED())) {
       super.alterTable(
           ScalaCalls.copyWith(old, CatalogTableType.class, CatalogTableType.EXTERNAL()));
       if (!super.getTable(old.database(), name).tableType().equals(CatalogTableType.EXTERNAL())) {
@@ -190,8 +208,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     super.dropTable(old.database(), name, /* ignoreIfNotExists= */ true, /* purge= */ false);
     try {
       // The lock does not cover other drivers.
-      if (isOverlapping(old, output)
-          && !output.getFileSystem(session.newHadoopConf()).exists(output)) {
+      if (overlapsOutput && !output.getFileSystem(session.newHadoopConf()).exists(output)) {
         throw new IOException(
             "Another driver replaced %s at the same time, and %s was deleted. Run the job again."
                 .formatted(old.identifier(), output));

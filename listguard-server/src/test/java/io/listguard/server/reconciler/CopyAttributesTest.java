@@ -17,6 +17,7 @@ import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -343,5 +344,28 @@ class CopyAttributesTest {
         .asString()
         .contains("encryption context");
     assertThat(fixture.bucket.getContents()).containsKey("source").doesNotContainKey("renamed");
+  }
+
+  @Test
+  @KnownIssue(id = "K25", failure = "a copy would lose any encryption context")
+  void renamedKmsObjectWithoutAContextConverges() {
+    putDirectly("source", "content", METADATA);
+
+    fixture.renamePath("/source", "/renamed");
+
+    assertThat(fixture.awaitIdle("/renamed")).isEmpty();
+  }
+
+  /** The entry of a streamed upload has the MD5 of its bytes beside its object's ETag. */
+  @Test
+  void streamedKmsUploadConverges() {
+    FileEntry.Builder file =
+        fixture.stageObject(fixture.requestLease(0), "content", NamespacePath.parse("/file"));
+    String objectEtag = fixture.bucket.putObjectInParts(file.getObjectKey(), "content", METADATA);
+
+    fixture.commitFile(
+        "/file", file.setObjectEtag(objectEtag).setHasAllAttributes(true).putAllHeaders(HEADERS));
+
+    fixture.assertConvergesTo(Map.of("file", "content"));
   }
 }

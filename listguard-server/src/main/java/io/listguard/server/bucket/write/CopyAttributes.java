@@ -73,7 +73,10 @@ public record CopyAttributes(
                   file.getHasAllAttributes()
                       && (isClientUpload(file)
                           || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
-              if (!described && !isClientUpload(file)) {
+              // No producer writes a staging key, and a streamed upload has no stamp.
+              boolean staged =
+                  file.getHasAllAttributes() && !StagingKeys.isNaturalKey(file.getObjectKey());
+              if (!described && !staged && !isClientUpload(file)) {
                 checkKmsContextKnown(metadata);
               }
               // A single copy keeps even the tags that the store does not count.
