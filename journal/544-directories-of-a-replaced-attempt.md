@@ -5,7 +5,7 @@ ID: P69. Found by: the journal (entry 348).
 - **Symptom.** A partition that only a failed attempt had written appeared as an empty directory.
 - **Cause.** The retry deleted that attempt's files only.
 - **Fix.** Once the job is sealed, its commit deletes the empty ancestors of those files. No task can add a file by then.
-- **Test.** `AtomicCommitterIT.retryReplacesAnAttemptThatCommittedWithoutReportingSuccess`.
+- **Test.** `AtomicCommitterIT.retryReplacesAnAttemptThatCommittedWithoutReportingSuccess`. It was not run without the fix.
 - **Cost.** One listing for each job commit, and one read for each replaced attempt.
 - **The promise's other clause.** P69 says both that the first attempt to commit wins and that failed attempts publish nothing. An attempt can commit and then be declared failed, so both cannot hold.
   Keeping the first lost and duplicated a quarter of a job's rows (entry 348), so the second is kept.
