@@ -352,6 +352,7 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [585](585-files-that-minio-does-not-list.md) On MinIO, `import` and `fsck --repair` dropped intact files
 - [586](586-weak-tests.md) Tests that had lost their strictness, and planted defects that no test noticed
 - [587](587-triggers-in-the-fault-run.md) The fault run lacked the triggers of later bugs
+- [588](588-markers-in-the-promise-check.md) The promise check ignored directory markers, and two Swift runs stay unexplained
 
 ### Membership and settings
 
