@@ -301,6 +301,8 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [506](506-stricter-direct-writer-checks.md) K43, K46: The checkers excused losses that are fixed
 - [507](507-rename-soon-after-a-rollback.md) core-b 5: A rename soon after a rollback misses an earlier overwrite
 - [508](508-hedged-attempt-replies-early.md) review-c 3: A hedged attempt was answered before the copies and deletes
+- [509](509-returned-file-leaves-the-listing.md) simulation 2: An overwritten file left the listing after it returned to its key
+- [510](510-fallback-copy-stays.md) simulation 3: The fallback copy of a removed version stayed
 
 ### Index and listings
 

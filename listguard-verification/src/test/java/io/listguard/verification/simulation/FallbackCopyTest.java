@@ -123,6 +123,22 @@ class FallbackCopyTest {
   }
 
   @Test
+  @KnownIssue(id = "simulation 2", failure = "the files after the return")
+  void overwrittenFileThatReturnsToItsKeyWithAnotherDirectoryStaysListed() {
+    bucket.putObject("other/day/sibling", "first");
+    world.runFor(LAG.multipliedBy(2));
+    setLag(LAG);
+    bucket.putObject("staging/day/part", "second job");
+    renamePath("/staging/day/part", "/other/day/part");
+    world.await(client.deleteAsync("/staging/day", DeleteMode.EMPTY_DIRECTORY));
+    renamePath("/other/day", "/staging/day");
+    world.runFor(LAG.multipliedBy(40));
+
+    assertThat(bucket.getContents()).containsEntry("staging/day/part", "second job");
+    assertThat(listFiles("/")).as("the files after the return").contains("staging/day/part");
+  }
+
+  @Test
   void fileOfAnImportedDirectorySurvivesADeleteOfItsOldKey() {
     importRoot();
     renamePath("/staging", "/output");

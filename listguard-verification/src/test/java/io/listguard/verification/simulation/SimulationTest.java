@@ -2,6 +2,7 @@ package io.listguard.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,14 @@ class SimulationTest {
           .as(race.name())
           .isLessThan(SEED_COUNT / 6 / Race.values().length);
     }
+  }
+
+  @Test
+  @KnownIssue(id = "simulation 3", failure = "still has the removed version")
+  void fallbackCopyOfARemovedVersionIsDeletedWhileItsKeyHasAProblem() {
+    Simulation.Report report = Simulation.runSeed(99311);
+
+    assertThat(report.violations()).as(report::describeFailure).isEmpty();
   }
 
   /** Only without faults must the requests before a reply succeed. */
