@@ -272,6 +272,7 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [567](567-downloaded-snapshot-without-checksum.md) A follower took an intact download for a corrupt snapshot
 - [568](568-replaced-cluster-serves-again.md) A replaced cluster served its old index again
 - [569](569-membership-on-a-loaded-machine.md) `verify membership` has failed calls on a loaded machine
+- [570](570-commands-ask-a-cut-off-node.md) tools 14: `status` and `protect` failed while one node was cut off
 
 ### Reconciler
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that operator commands succeed while one of three nodes is cut off from its peers. It passed.
+"""Checks that operator commands succeed while one of three nodes is cut off from its peers.
 
 Trigger: proxies delay all peer traffic of node 0. CONTROL=1 leaves it connected.
 """
