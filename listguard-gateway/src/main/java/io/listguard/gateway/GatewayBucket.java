@@ -236,6 +236,11 @@ final class GatewayBucket implements S3Backend {
   }
 
   @Override
+  public CompletableFuture<String> runCopy(Supplier<CompletableFuture<String>> copy) {
+    return requestGuard == null ? copy.get() : requestGuard.recoverAppliedCopy(Futures.call(copy));
+  }
+
+  @Override
   public CompletableFuture<ObjectReader> openReader(String key, boolean headOnly) {
     Supplier<S3Exception> missing =
         () -> new S3Exception(S3Exception.Code.NO_SUCH_KEY, "No object at " + key);

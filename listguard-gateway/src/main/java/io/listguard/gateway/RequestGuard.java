@@ -167,12 +167,7 @@ final class RequestGuard {
       boolean unconditional,
       Function<ListGuardClient, CompletableFuture<T>> mutation,
       Function<String, T> supersededResult) {
-    long token =
-        context.retryId().isEmpty()
-            ? 0
-            : Hashing.sha256()
-                .hashString(String.join("\0", userId, context.retryId(), key), UTF_8)
-                .asLong();
+    long token = createRetryToken(key);
     MutationGuard template = paths.setRetryToken(token).build();
     CompletableFuture<T> result =
         arrival.thenCompose(
@@ -181,6 +176,28 @@ final class RequestGuard {
               return mutation.apply(
                   client.createGuardedView(() -> createGuard(template, unconditional)));
             });
+    return recoverAppliedCall(result, token, supersededResult);
+  }
+
+  /** The source of a retried copy may have changed since an attempt that was applied. */
+  CompletableFuture<String> recoverAppliedCopy(CompletableFuture<String> etag) {
+    return recoverAppliedCall(
+        etag,
+        createRetryToken(context.key()),
+        appliedEtag -> appliedEtag.isEmpty() ? GatewayBucket.EMPTY_CONTENT_ETAG : appliedEtag);
+  }
+
+  /** Returns 0 if the request has no retry id. */
+  private long createRetryToken(String key) {
+    return context.retryId().isEmpty()
+        ? 0
+        : Hashing.sha256()
+            .hashString(String.join("\0", userId, context.retryId(), key), UTF_8)
+            .asLong();
+  }
+
+  private <T> CompletableFuture<T> recoverAppliedCall(
+      CompletableFuture<T> result, long token, Function<String, T> supersededResult) {
     return Futures.recover(
         result,
         Exception.class,

@@ -71,13 +71,19 @@ class GatewayAttributesIT {
   }
 
   private static void putObject(S3Client endpoint, String key, int length) {
+    putObject(endpoint, key, length, ALL);
+  }
+
+  private static void putObject(
+      S3Client endpoint, String key, int length, Map<String, String> attributes) {
     endpoint.putObject(
         put ->
             put.bucket(bucket)
                 .key(key)
                 .contentEncoding("gzip")
                 .overrideConfiguration(
-                    toOverride(Maps.filterKeys(ALL, name -> !name.equals("content-encoding")))),
+                    toOverride(
+                        Maps.filterKeys(attributes, name -> !name.equals("content-encoding")))),
         RequestBody.fromBytes(new byte[length]));
   }
 
@@ -118,13 +124,18 @@ class GatewayAttributesIT {
   }
 
   private static void assertConvergedAttributes(String key) throws Exception {
+    assertConvergedAttributes(key, ALL);
+  }
+
+  private static void assertConvergedAttributes(String key, Map<String, String> expected)
+      throws Exception {
     fixture.awaitConverged("/" + key.substring(0, key.lastIndexOf('/')));
-    assertThat(readAttributes(s3, key)).as(key).isEqualTo(ALL);
+    assertThat(readAttributes(s3, key)).as(key).isEqualTo(expected);
     assertThat(
             Maps.filterKeys(
                 readAttributes(fixture.store(), key), name -> !name.endsWith("listguard-claim")))
         .as(key)
-        .isEqualTo(ALL);
+        .isEqualTo(expected);
   }
 
   @Test
@@ -199,24 +210,28 @@ class GatewayAttributesIT {
         .isEqualTo(merge(TAGS, Map.of("content-type", "a/b")));
   }
 
+  /** {@code CopyAttributesTest} covers a producer's KMS key, which needs a setting. */
   @Test
   void directObjectKeepsItsAttributesThroughImportRenameAndCopy() throws Exception {
+    var storage =
+        Map.of("x-amz-storage-class", "STANDARD_IA", "x-amz-server-side-encryption", "AES256");
+    Map<String, String> attributes = merge(CONTENT, merge(TAGS, storage));
     for (String directory : List.of("adopted", "imported")) {
-      putObject(fixture.store(), directory + "/file", 1);
+      putObject(fixture.store(), directory + "/file", 1, attributes);
       if (directory.equals("imported")) {
         fixture.importDirectory("/imported");
       }
-      assertThat(readAttributes(s3, directory + "/file")).isEqualTo(ALL);
+      assertThat(readAttributes(s3, directory + "/file")).isEqualTo(attributes);
       fixture.client().rename("/" + directory + "/file", "/" + directory + "/renamed");
-      assertThat(readAttributes(s3, directory + "/renamed")).isEqualTo(ALL);
-      assertConvergedAttributes(directory + "/renamed");
+      assertThat(readAttributes(s3, directory + "/renamed")).isEqualTo(attributes);
+      assertConvergedAttributes(directory + "/renamed", attributes);
       copyObject(directory + "/renamed", directory + "/copy", STORAGE);
       assertConvergedAttributes(directory + "/copy");
       ObjectMetadata metadata = fixture.client().readMetadata("/" + directory + "/renamed");
       assertThat(metadata.userMetadata())
           .containsEntry("base64", "é")
           .containsOnlyKeys("owner", "base64", "quoted");
-      assertThat(metadata.headers()).containsAllEntriesOf(merge(TAGS, STORAGE));
+      assertThat(metadata.headers()).containsAllEntriesOf(merge(TAGS, storage));
     }
   }
 

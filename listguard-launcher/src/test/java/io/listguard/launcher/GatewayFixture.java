@@ -32,7 +32,6 @@ record GatewayFixture(
             .setGatewayCount(1)
             .setMaxLag(Duration.ofSeconds(1))
             .set("cluster.partitions", "3")
-            .set("reconciler.assume-no-kms-context", "true")
             .set("gateway.bucket-owner", OWNER)
             .set("gateway.buffer-limit", BUFFER_LIMIT_MIB + "MiB")
             .start();

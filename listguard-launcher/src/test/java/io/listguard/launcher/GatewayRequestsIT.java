@@ -484,6 +484,30 @@ class GatewayRequestsIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"deleted", "overwritten"})
+  void retriedCopySucceedsAfterItsSourceChanged(String change) {
+    String prefix = "retried-copy-" + change + "/";
+    var headers =
+        Map.of(
+            "amz-sdk-invocation-id",
+            "copy-1",
+            "x-amz-copy-source",
+            bucket + "/" + prefix + "source",
+            "x-amz-copy-source-if-match",
+            putText(prefix + "source", "first"));
+    assertStatus(200, "PUT", prefix + "copy", headers);
+    if (change.equals("deleted")) {
+      deleteKey(prefix + "source");
+    } else {
+      putText(prefix + "source", "second");
+    }
+
+    assertStatus(200, "PUT", prefix + "copy", headers);
+    assertThat(readText(prefix + "copy")).isEqualTo("first");
+    assertStatus(change.equals("deleted") ? 404 : 412, "PUT", prefix + "other", headers);
+  }
+
+  @ParameterizedTest
   @CsvSource({"aws-sdk-cpp/1.11.747 ua/2.1", "aws-sdk-rust/1.3.8 os/linux"})
   void forkedClientsWithOneInvocationIdMakeTwoCalls(String userAgent) {
     var headers = Map.of("amz-sdk-invocation-id", "inherited", "user-agent", userAgent);

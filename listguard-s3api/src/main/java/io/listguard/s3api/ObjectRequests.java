@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that address one object. */
@@ -177,6 +178,17 @@ final class ObjectRequests {
           S3Exception.Code.INVALID_REQUEST,
           "A copy of " + sourceKey + " onto itself must change an attribute");
     }
+    Supplier<CompletableFuture<String>> copy = () -> copyBytes(request, sourceKey, part);
+    return (part ? copy.get() : backend.runCopy(copy))
+        .thenApply(
+            etag ->
+                new XmlBuilder(part ? "CopyPartResult" : "CopyObjectResult")
+                    .add("ETag", S3Response.quoteEtag(etag))
+                    .add("LastModified", backend.getTime())
+                    .toResponse(200));
+  }
+
+  private CompletableFuture<String> copyBytes(RequestHead request, String sourceKey, boolean part) {
     return openSource(sourceKey, /* headOnly= */ false, request.headers(), "x-amz-copy-source-")
         .thenCompose(
             opened -> {
@@ -193,13 +205,7 @@ final class ObjectRequests {
               }
               return (part ? openWriter(request) : openCopyWriter(request, reader))
                   .thenCompose(writer -> range.copy(reader, writer));
-            })
-        .thenApply(
-            etag ->
-                new XmlBuilder(part ? "CopyPartResult" : "CopyObjectResult")
-                    .add("ETag", S3Response.quoteEtag(etag))
-                    .add("LastModified", backend.getTime())
-                    .toResponse(200));
+            });
   }
 
   private static void checkSourceConditions(RequestHead request, Source source) {

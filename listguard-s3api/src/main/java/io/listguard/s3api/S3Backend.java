@@ -101,6 +101,11 @@ public interface S3Backend {
     return request.get();
   }
 
+  /** Surrounds a copy to an object, from the read of its source to the new object's ETag. */
+  default CompletableFuture<String> runCopy(Supplier<CompletableFuture<String>> copy) {
+    return copy.get();
+  }
+
   /** Runs {@code conditions}, which throws if one on the source of a copy is false. */
   default void checkCopySource(@Nullable String expectedEtag, Runnable conditions) {
     conditions.run();

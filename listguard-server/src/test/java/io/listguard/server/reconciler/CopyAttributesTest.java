@@ -73,6 +73,21 @@ class CopyAttributesTest {
         bucket -> {});
   }
 
+  /** Returns a producer's attributes. Only those without a KMS key run with default settings. */
+  private ObjectMetadata startProducerCluster(long seed, boolean usesKms) {
+    fixture = usesKms ? createProducerFixture(seed) : createFixture(seed);
+    return usesKms
+        ? METADATA
+        : METADATA.withHeaders(
+            Map.of(
+                ObjectMetadata.ENCRYPTION,
+                "AES256",
+                "x-amz-server-side-encryption-aws-kms-key-id",
+                "",
+                "x-amz-server-side-encryption-bucket-key-enabled",
+                ""));
+  }
+
   private void configure(Setting<?> setting, String value) {
     fixture.bucket.getControl().configure(Map.of(setting.key(), value));
   }
@@ -123,26 +138,37 @@ class CopyAttributesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, MULTIPART_LENGTH})
-  void adoptedAndImportedObjectsKeepTheirAttributes(int length) {
-    fixture = createProducerFixture(1);
+  @CsvSource({
+    "0, false",
+    "1, false",
+    MULTIPART_LENGTH + ", false",
+    "0, true",
+    "1, true",
+    MULTIPART_LENGTH + ", true"
+  })
+  void adoptedAndImportedObjectsKeepTheirAttributes(int length, boolean usesKms) {
+    ObjectMetadata metadata = startProducerCluster(1, usesKms);
     String content = "x".repeat(length);
-    putDirectly("file", content, METADATA);
-    putDirectly("old/file", content, METADATA);
+    putDirectly("file", content, metadata);
+    putDirectly("old/file", content, metadata);
 
     fixture.renamePath("/file", "/renamed");
     fixture.renamePath("/old", "/new");
 
     fixture.assertConvergesTo(Map.of("renamed", content, "new/file", content));
     assertThat(List.of(readAttributes("renamed"), readAttributes("new/file")))
-        .containsOnly(METADATA);
+        .containsOnly(metadata);
   }
 
   /** Swapped files move through staging keys. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void randomAttributesSurviveASwapUnderStoreFaults(long seed) {
-    fixture = createProducerFixture(seed);
+    checkSwap(seed, startProducerCluster(seed, /* usesKms= */ false));
+    checkSwap(seed, startProducerCluster(seed, /* usesKms= */ true));
+  }
+
+  private void checkSwap(long seed, ObjectMetadata metadata) {
     var random = new Random(seed);
     Map<String, ObjectMetadata> written = new HashMap<>();
     for (String key : List.of("a", "b")) {
@@ -150,8 +176,8 @@ class CopyAttributesTest {
       HEADERS.keySet().stream()
           .filter(name -> random.nextBoolean())
           .forEach(name -> removals.put(name, ""));
-      written.put(key, METADATA.withHeaders(removals));
-      putDirectly(key, key, METADATA.withHeaders(removals));
+      written.put(key, metadata.withHeaders(removals));
+      putDirectly(key, key, metadata.withHeaders(removals));
     }
     configure(
         SimulatorSettings.CONDITIONS, List.of("ignore", "refuse", "honor").get((int) seed % 3));
@@ -176,9 +202,13 @@ class CopyAttributesTest {
     "content-encoding, " + MULTIPART_LENGTH
   })
   void sourceStaysIfTheStoreDropsAnAttribute(String name, int length) {
-    fixture = createProducerFixture(1);
+    checkDroppedAttribute(name, length, startProducerCluster(1, /* usesKms= */ false));
+    checkDroppedAttribute(name, length, startProducerCluster(1, /* usesKms= */ true));
+  }
+
+  private void checkDroppedAttribute(String name, int length, ObjectMetadata metadata) {
     String content = "x".repeat(length);
-    putDirectly("source", content, METADATA);
+    putDirectly("source", content, metadata);
     configure(SimulatorSettings.DROPPED_HEADERS, name);
 
     fixture.renamePath("/source", "/renamed");
@@ -186,14 +216,14 @@ class CopyAttributesTest {
 
     assertThat(fixture.awaitIdle("/renamed")).singleElement().asString().contains("[" + name + "]");
     assertThat(fixture.explainPath("/renamed").getObjectKey()).isEqualTo("source");
-    assertThat(readAttributes("source")).isEqualTo(METADATA);
+    assertThat(readAttributes("source")).isEqualTo(metadata);
 
     assertThat(fixture.bucket.getContents()).doesNotContainKey("renamed");
 
     configure(SimulatorSettings.DROPPED_HEADERS, "");
     fixture.world.runFor(Duration.ofMinutes(2));
     fixture.assertConvergesTo(Map.of("renamed", content));
-    assertThat(readAttributes("renamed")).isEqualTo(METADATA);
+    assertThat(readAttributes("renamed")).isEqualTo(metadata);
   }
 
   @ParameterizedTest
@@ -344,6 +374,23 @@ class CopyAttributesTest {
         .asString()
         .contains("encryption context");
     assertThat(fixture.bucket.getContents()).containsKey("source").doesNotContainKey("renamed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/old/file, renamed", "/old, renamed/file"})
+  void renamedKmsObjectSurvivesAnOverwriteOfItsOldKey(String source, String newKey) {
+    putDirectly("old/file", "first job", METADATA);
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(3));
+    fixture.renamePath(source, "/renamed");
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(20));
+
+    putDirectly("old/file", "second job", METADATA);
+    fixture.world.runFor(Duration.ofMinutes(5));
+
+    assertThat(fixture.bucket.getContents())
+        .containsEntry(newKey, "first job")
+        .containsEntry("old/file", "second job");
+    assertThat(readAttributes(newKey)).isEqualTo(METADATA);
   }
 
   @Test

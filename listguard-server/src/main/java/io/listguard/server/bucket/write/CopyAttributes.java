@@ -40,13 +40,30 @@ public record CopyAttributes(
 
   /** Returns the attributes for a copy that is written by {@code deadline}. */
   public CompletableFuture<ObjectMetadata> readExpected(FileEntry file, Instant deadline) {
+    return readAttributes(file, deadline, /* isFallback= */ false);
+  }
+
+  /**
+   * As {@link #readExpected}, but accepts an unknown encryption context or lock, because a fallback
+   * copy removes no source.
+   */
+  CompletableFuture<ObjectMetadata> readForFallback(FileEntry file, Instant deadline) {
+    return readAttributes(file, deadline, /* isFallback= */ true);
+  }
+
+  private CompletableFuture<ObjectMetadata> readAttributes(
+      FileEntry file, Instant deadline, boolean isFallback) {
     CompletableFuture<ObjectMetadata> current =
         isClientUpload(file)
             ? completedFuture(
                 new ObjectMetadata(
                     file.getContentType(), file.getUserMetadataMap(), file.getHeadersMap()))
-            : readSource(file)
-                .thenCompose(source -> checkLockAccess(file).thenApply(unused -> source));
+            : readSource(file, isFallback)
+                .thenCompose(
+                    source ->
+                        isFallback
+                            ? completedFuture(source)
+                            : checkLockAccess(file).thenApply(unused -> source));
     return current.thenApply(metadata -> removeExpiredLock(metadata, deadline));
   }
 
@@ -56,7 +73,7 @@ public record CopyAttributes(
         "Reading the object lock in a versioned bucket requires s3:GetObjectRetention and s3:GetObjectLegalHold");
   }
 
-  private CompletableFuture<ObjectMetadata> readSource(FileEntry file) {
+  private CompletableFuture<ObjectMetadata> readSource(FileEntry file, boolean isFallback) {
     return explainRefusal(
             store.headObject(file.getObjectKey()),
             "The source's attributes cannot be read, as happens if it is encrypted with a customer's key")
@@ -74,9 +91,7 @@ public record CopyAttributes(
                       && (isClientUpload(file)
                           || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
               // No producer writes a staging key, and a streamed upload has no stamp.
-              boolean staged =
-                  file.getHasAllAttributes() && !StagingKeys.isNaturalKey(file.getObjectKey());
-              if (!described && !staged && !isClientUpload(file)) {
+              if (!described && !isFallback && StagingKeys.isNaturalKey(file.getObjectKey())) {
                 checkKmsContextKnown(metadata);
               }
               // A single copy keeps even the tags that the store does not count.
@@ -189,7 +204,7 @@ public record CopyAttributes(
               // The store may have normalized or dropped a client's value in the upload already.
               return lost.isEmpty() || !isClientUpload(file)
                   ? completedFuture(lost)
-                  : readSource(file)
+                  : readSource(file, /* isFallback= */ false)
                       .thenApply(
                           source -> Sets.intersection(lost, findDifferences(source, actual)));
             });

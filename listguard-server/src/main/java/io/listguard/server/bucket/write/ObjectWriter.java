@@ -103,14 +103,16 @@ public final class ObjectWriter {
    * because it is used only if its source is gone.
    */
   CompletableFuture<String> writeObject(ClaimAttempt attempt) {
-    return attributes
-        .readExpected(attempt.source(), getDeadline(attempt))
+    boolean isFallback = attempt.claim().getWrite().hasFallbackCopy();
+    return (isFallback
+            ? attributes.readForFallback(attempt.source(), getDeadline(attempt))
+            : attributes.readExpected(attempt.source(), getDeadline(attempt)))
         .thenCompose(
             expected ->
                 sendWrite(attempt, addStamp(expected, attempt.claim()))
                     .thenCompose(
                         etag ->
-                            attempt.claim().getWrite().hasFallbackCopy()
+                            isFallback
                                     || !CopyAttributes.isCheckRequired(attempt.source(), expected)
                                 ? completedFuture(etag)
                                 : findLostAttributes(attempt, expected)
