@@ -1,16 +1,6 @@
-# K10, gateway 12, K35, K24, K31, K17: Why they stay open
+# gateway 12, K35, K24, K31, K17: Why they stay open
 
 These were analyzed, and nothing was built for them.
-
-**K10, a long pause.** A loop that pauses between two pages and a reader that resumes from a saved key send the same requests. After a rename across the key, the first needs a refusal and the second an answer.
-
-| option | why it lost |
-| --- | --- |
-| Refuse a plain key unless a recent page ended there. | That refuses every first request with `start-after`. |
-| Keep page ends for hours, and refuse once the renames have expired. | It refuses slow readers of unchanged data. A plain key is also the only way to go on after a token has expired. |
-| Keep the renames as long. | It costs a row for each rename for hours, and only moves the limit. It is the next one to try. |
-
-An independent tester (a model) also noted, from reading, that a file which is renamed out of the prefix after one page and back after a later one is listed twice. Each check sees only one side touched.
 
 **gateway 12 and K35.** An exact refusal needs the longest path under the source. Reading it takes time in proportion to the subtree, and misses concurrent creates and a merged directory's keys.
 Storing it needs a write to every ancestor at a create, and a backfill. A bounded read at every lengthening rename would slow all of them and still miss large trees.

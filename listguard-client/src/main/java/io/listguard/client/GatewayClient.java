@@ -76,9 +76,12 @@ public final class GatewayClient {
         .thenApply(GatewayResponse::getCheckedTimestamp);
   }
 
-  /** Records that a page of the listing with {@code continuationToken} ended at {@code lastKey}. */
+  /**
+   * Records that a page of the listing with {@code continuationToken} ended at {@code lastKey}.
+   * {@code listedKeyRenamed} is the result of that listing's {@link #checkPageEnd}, or false.
+   */
   public CompletableFuture<Void> recordPageEnd(
-      String prefix, String lastKey, String continuationToken) {
+      String prefix, String lastKey, String continuationToken, boolean listedKeyRenamed) {
     ListContinuation token;
     try {
       token = ListContinuation.parseFrom(Base64.getUrlDecoder().decode(continuationToken));
@@ -89,17 +92,19 @@ public final class GatewayClient {
         PageEnd.newBuilder()
             .setPrefix(prefix)
             .setLastKey(lastKey)
+            .setListedKeyRenamed(listedKeyRenamed)
             .setSnapshotTimestamp(token.getTimestamp());
     return sendRequest(GatewayRequest.newBuilder().setRecordPageEnd(end)).thenRun(() -> {});
   }
 
   /**
-   * Fails with {@code SNAPSHOT_EXPIRED} if a rename has crossed a recent page end at {@code
-   * lastKey}.
+   * Fails with {@code SNAPSHOT_EXPIRED} if a rename has crossed a page end at {@code lastKey}.
+   * Returns whether a key of an earlier page has been renamed.
    */
-  public CompletableFuture<Void> checkPageEnd(String prefix, String lastKey) {
+  public CompletableFuture<Boolean> checkPageEnd(String prefix, String lastKey) {
     var end = PageEnd.newBuilder().setPrefix(prefix).setLastKey(lastKey);
-    return sendRequest(GatewayRequest.newBuilder().setCheckPageEnd(end)).thenRun(() -> {});
+    return sendRequest(GatewayRequest.newBuilder().setCheckPageEnd(end))
+        .thenApply(GatewayResponse::getListedKeyRenamed);
   }
 
   /** Returns when {@code path} or one of its ancestors was last renamed, or the epoch. */

@@ -49,15 +49,22 @@ final class ObjectListings {
   private int pageSize;
   private boolean truncated;
 
+  /**
+   * The result of {@link GatewayClient#checkPageEnd}. If it is true, the S3 token has a third
+   * field.
+   */
+  private boolean listedKeyRenamed;
+
   private ObjectListings(ListGuardClient client, ListRequest request) {
     this.client = client;
     this.request = request;
     directoryKey = request.prefix().substring(0, request.prefix().lastIndexOf('/') + 1);
     pageSize = request.maxKeys();
     if (request.continuationToken() != null) {
-      String[] fields = request.continuationToken().split("\\.", 2);
+      String[] fields = request.continuationToken().split("\\.", 3);
       Preconditions.checkArgument(!fields[0].isEmpty(), "continuation-token is malformed");
       indexToken = fields[0];
+      listedKeyRenamed = fields.length > 2;
       if (fields.length > 1) {
         lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);
       }
@@ -79,19 +86,21 @@ final class ObjectListings {
    */
   private CompletableFuture<Void> guardPageEnds() {
     GatewayClient index = client.getGatewayClient();
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    if (request.continuationToken() == null && !request.startAfter().isEmpty()) {
-      calls.add(
-          index.checkPageEnd(
-              request.prefix(),
-              Objects.requireNonNullElse(
-                  CommonPrefixes.find(request, request.startAfter()), request.startAfter())));
-    }
-    if (truncated) {
-      calls.add(
-          index.recordPageEnd(request.prefix(), lastItem, Objects.requireNonNull(indexToken)));
-    }
-    return Futures.runAll(calls, call -> call);
+    CompletableFuture<Boolean> checked =
+        request.continuationToken() == null && !request.startAfter().isEmpty()
+            ? index.checkPageEnd(
+                request.prefix(),
+                Objects.requireNonNullElse(
+                    CommonPrefixes.find(request, request.startAfter()), request.startAfter()))
+            : CompletableFuture.completedFuture(listedKeyRenamed);
+    return checked.thenCompose(
+        renamed -> {
+          listedKeyRenamed = renamed;
+          return truncated
+              ? index.recordPageEnd(
+                  request.prefix(), lastItem, Objects.requireNonNull(indexToken), renamed)
+              : CompletableFuture.completedFuture(null);
+        });
   }
 
   private String getNamePrefix() {
@@ -214,6 +223,9 @@ final class ObjectListings {
     return new ListPage(
         objects,
         commonPrefixes,
-        indexToken + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(position));
+        indexToken
+            + "."
+            + Base64.getUrlEncoder().withoutPadding().encodeToString(position)
+            + (listedKeyRenamed ? ".r" : ""));
   }
 }

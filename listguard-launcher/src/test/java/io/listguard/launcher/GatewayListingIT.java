@@ -2,6 +2,7 @@ package io.listguard.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -213,19 +214,32 @@ class GatewayListingIT {
     Stream.of("a/1", "a/2-1", "a/2-2", "a/3", "b/1", "c/1").forEach(key -> keys.add(root + key));
     keys.forEach(key -> putObject(fixture.gateway(), key));
     var query = new Query(paging, root, delimiter, root + "a/1", 1, true);
-    assertThat(
-            readPages(
-                query,
-                () ->
-                    fixture
-                        .gateway()
-                        .renameObject(
-                            rename ->
-                                rename
-                                    .bucket(fixture.bucket())
-                                    .renameSource(root + "a/")
-                                    .key(root + "z/"))))
+    assertThat(readPages(query, () -> renameKey(root + "a/", root + "z/")))
         .isEqualTo(computePages(keys, query));
+  }
+
+  @Test
+  void fileThatLeavesThePrefixAndReturnsAfterLaterPagesIsNotListedTwice() {
+    Stream.of("a", "b", "c", "d", "e")
+        .forEach(name -> putObject(fixture.gateway(), "returned/in/" + name));
+    var byKey = new Query(Paging.LAST_KEY, "returned/in/", "", "", 1, true);
+    var byMarker = new Query(Paging.NEXT_MARKER, "returned/in/", "", "", 1, true);
+    Page first = readPage(byKey, null);
+    renameKey("returned/in/a", "returned/out");
+    Page second = readPage(byMarker, first.next());
+    Page third = readPage(byKey, second.next());
+    Page fourth = readPage(byKey, third.next());
+    renameKey("returned/out", "returned/in/z");
+
+    assertThatThrownBy(() -> readPage(byKey, fourth.next()))
+        .hasMessageContaining("Keys were renamed across");
+  }
+
+  private static void renameKey(String source, String destination) {
+    fixture
+        .gateway()
+        .renameObject(
+            rename -> rename.bucket(fixture.bucket()).renameSource(source).key(destination));
   }
 
   @Test

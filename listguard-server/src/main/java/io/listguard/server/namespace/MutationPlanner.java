@@ -15,6 +15,7 @@ import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.RenameRows.Role;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Removal;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ final class MutationPlanner {
   private final ProtectedPaths protectedPaths;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
   private final List<NamespacePath> removedDirectories = new ArrayList<>();
+  private final List<String> sourceKeys = new ArrayList<>();
+  private final List<String> destinationKeys = new ArrayList<>();
 
   MutationPlanner(
       Scheduler scheduler,
@@ -256,9 +259,9 @@ final class MutationPlanner {
       }
     }
     if (!destinations.isEmpty()) {
-      new RenameLog(index)
-          .recordMoves(
-              transaction, transaction.getPartition(destinations.get(0).toSlotKey()), steps);
+      int partition = transaction.getPartition(destinations.get(0).toSlotKey());
+      RenameLog.recordKeys(transaction, partition, Role.SOURCE, sourceKeys);
+      RenameLog.recordKeys(transaction, partition, Role.DESTINATION, destinationKeys);
     }
     // With the path checks at commit, this also rules out a cycle from concurrent renames.
     for (Position destination : destinations) {
@@ -340,6 +343,9 @@ final class MutationPlanner {
     listener.recordChange(
         transaction, new NamespaceChange.Moved(source, destination, moved, removal));
     recordHiddenPrefix(destination, moved);
+    String suffix = entry.hasDirectory() ? "/" : "";
+    sourceKeys.add(source.toPath().toKey() + suffix);
+    destinationKeys.add(destination.toPath().toKey() + suffix);
   }
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */

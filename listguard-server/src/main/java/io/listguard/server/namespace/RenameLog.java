@@ -1,81 +1,146 @@
 package io.listguard.server.namespace;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
-import static java.util.stream.Collectors.joining;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Splitter;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
-import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.PageEnd;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
-import io.listguard.server.index.format.DirectoryIds;
-import io.listguard.server.index.format.Layout;
-import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.RenameRows;
+import io.listguard.server.index.format.RenameRows.Role;
+import io.listguard.server.index.proto.RowQuery;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
-/**
- * The renames within the history horizon. Each is a write of nothing to a name of a reserved
- * directory, which leaves only a history row with the timestamp of its commit.
- */
+/** The renames of the last {@link RenameRows#RETENTION_NANOS}, by the keys that they touched. */
 record RenameLog(Index index) {
-  /** No key contains it. */
-  private static final String SEPARATOR = "//";
+  private static final int MAX_LOGGED_KEYS = 16;
+  private static final int MAX_PERIODS_PER_READ = 16;
 
-  private static final int MAX_LOGGED_PATHS = 16;
-
-  /** For each partition count, the directory whose shard is in each partition that has one. */
-  private static final Map<Integer, Map<Integer, Long>> DIRECTORY_IDS = new ConcurrentHashMap<>();
-
-  private Map<Integer, Long> getDirectoryIds() {
-    return DIRECTORY_IDS.computeIfAbsent(
-        index.getPartitionCount(),
-        partitionCount -> {
-          Map<Integer, Long> ids = new TreeMap<>();
-          for (long id = DirectoryIds.FIRST_RENAME_LOG;
-              id < DirectoryIds.FIRST_KEY_CHANGE_LOG;
-              id++) {
-            ids.putIfAbsent(Layout.createUnsplit(id, partitionCount).getShardPartition(0), id);
-          }
-          return ids;
-        });
+  /** A side of a page end. */
+  enum Side {
+    LISTED,
+    UNLISTED
   }
 
-  /** Logs the paths of the moves among {@code steps}, or their ancestors if there are many. */
-  void recordMoves(Transaction transaction, int partition, List<MutationStep> steps) {
-    Set<NamespacePath> paths =
-        steps.stream()
-            .filter(MutationStep.Move.class::isInstance)
-            .flatMap(step -> step.getOperands().stream())
-            .map(MutationInputs.Operand::path)
-            .collect(toImmutableSet());
-    while (paths.size() > MAX_LOGGED_PATHS) {
-      int maxDepth = paths.stream().mapToInt(path -> path.getNames().size()).max().orElseThrow();
-      paths =
-          paths.stream()
-              .map(path -> path.getNames().size() == maxDepth ? path.getParent() : path)
+  /** A rename had its source or destination on {@code side}. */
+  record Operand(Role role, Side side) {}
+
+  private record Query(RowQuery rows, List<Operand> operands) {}
+
+  /**
+   * Logs {@code keys}, or their ancestors if there are many. A directory's key ends with a slash.
+   */
+  static void recordKeys(
+      Transaction transaction, int partition, Role role, Collection<String> keys) {
+    Collection<String> logged = keys;
+    while (logged.size() > MAX_LOGGED_KEYS) {
+      int maxDepth = logged.stream().mapToInt(RenameLog::getDepth).max().orElseThrow();
+      logged =
+          logged.stream()
+              .map(key -> getDepth(key) == maxDepth ? getParentPrefix(key) : key)
               .collect(toImmutableSet());
     }
-    transaction.clearSlot(
-        new SlotKey(
-            getDirectoryIds().getOrDefault(partition, (long) DirectoryIds.FIRST_RENAME_LOG),
-            paths.stream().map(NamespacePath::toKey).collect(joining(SEPARATOR))));
+    logged.forEach(key -> transaction.logRename(partition, role, key));
   }
 
-  /** Returns the source and destination keys, or fails with {@code SNAPSHOT_EXPIRED}. */
-  CompletableFuture<List<String>> findRenamedKeys(long since, long timestamp) {
-    return Futures.mapAll(
-            getDirectoryIds().values(),
-            id -> index.getDirectories().getChanges(id, since, timestamp))
-        .thenApply(
-            reads ->
-                reads.stream()
-                    .flatMap(read -> read.changes().stream())
-                    .flatMap(change -> Splitter.on(SEPARATOR).splitToStream(change.getName()))
-                    .toList());
+  private static String getParentPrefix(String key) {
+    return key.substring(0, key.lastIndexOf('/', key.length() - 2) + 1);
+  }
+
+  private static int getDepth(String key) {
+    return CharMatcher.is('/').countIn(getParentPrefix(key));
+  }
+
+  /**
+   * Returns where the renames after {@code since} touched the prefix of {@code end}, or fails with
+   * {@code SNAPSHOT_EXPIRED}.
+   */
+  CompletableFuture<Set<Operand>> findOperands(PageEnd end, long since, long timestamp) {
+    if (timestamp - since > RenameRows.RETENTION_NANOS) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "The page that ended at '"
+              + end.getLastKey()
+              + "' is older than the log of renames; list again");
+    }
+    List<Long> periods =
+        LongStream.rangeClosed(RenameRows.getPeriod(since), RenameRows.getPeriod(timestamp))
+            .boxed()
+            .toList();
+    Set<Operand> found = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Void> read = completedFuture(null);
+    for (List<Long> group : Lists.partition(periods, MAX_PERIODS_PER_READ)) {
+      read =
+          read.thenCompose(
+              unused -> runQueries(createQueries(end, group, since), timestamp, found));
+    }
+    return read.thenApply(unused -> found);
+  }
+
+  private CompletableFuture<Void> runQueries(
+      List<Query> queries, long timestamp, Set<Operand> found) {
+    return Futures.runAll(
+        IntStream.range(0, index.getPartitionCount()).boxed().toList(),
+        partition ->
+            index
+                .readRows(partition, Lists.transform(queries, Query::rows), timestamp)
+                .thenAccept(
+                    results -> {
+                      for (int i = 0; i < queries.size(); i++) {
+                        if (!results.get(i).isEmpty()) {
+                          found.addAll(queries.get(i).operands());
+                        }
+                      }
+                    }));
+  }
+
+  private static List<Query> createQueries(PageEnd end, List<Long> periods, long since) {
+    List<Query> queries = new ArrayList<>();
+    KeyBuilder pending = RenameRows.newPendingPrefix();
+    queries.add(createQuery(pending.build(), pending.buildPrefixEnd(), since));
+    String lastKey = end.getLastKey();
+    for (long period : periods) {
+      for (Role role : Role.values()) {
+        var listed = new Operand(role, Side.LISTED);
+        var unlisted = new Operand(role, Side.UNLISTED);
+        KeyBuilder prefix = RenameRows.newKey(period, role, end.getPrefix());
+        ByteString boundary = RenameRows.newKey(period, role, lastKey + '\0').build();
+        queries.add(createQuery(prefix.build(), boundary, since, listed));
+        queries.add(createQuery(boundary, prefix.buildPrefixEnd(), since, unlisted));
+        for (int length = 0; length <= lastKey.length(); length++) {
+          if (length == 0 || lastKey.charAt(length - 1) == '/') {
+            KeyBuilder ancestor = RenameRows.newKey(period, role, lastKey.substring(0, length));
+            queries.add(
+                createQuery(ancestor.build(), ancestor.add("\0").build(), since, listed, unlisted));
+          }
+        }
+      }
+    }
+    return queries;
+  }
+
+  private static Query createQuery(
+      ByteString startKey, ByteString endKey, long since, Operand... operands) {
+    var rows =
+        RowQuery.newBuilder()
+            .setStartKey(startKey)
+            .setEndKey(endKey)
+            .setMinValue(RenameRows.encodeValue(since + 1))
+            .setLimit(1);
+    return new Query(rows.build(), List.of(operands));
   }
 }

@@ -30,7 +30,10 @@ public record GatewayService(Index index, LeaseService leases) {
               GuardChecker.checkGuard(index, request.getCheckGuard())
                   .thenAccept(response::setCheckedTimestamp);
           case RECORD_PAGE_END -> new PageEnds(index).recordEnd(request.getRecordPageEnd());
-          case CHECK_PAGE_END -> new PageEnds(index).checkEnd(request.getCheckPageEnd());
+          case CHECK_PAGE_END ->
+              new PageEnds(index)
+                  .checkEnd(request.getCheckPageEnd())
+                  .thenAccept(response::setListedKeyRenamed);
           case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());
           case CHECK_STAGING_KEY ->
               leases.checkUnboundKey(request.getCheckStagingKey(), principal, /* revoke= */ false);

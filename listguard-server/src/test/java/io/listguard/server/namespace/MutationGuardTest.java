@@ -19,7 +19,9 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.PageEnd;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.RenameRows.Role;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
@@ -202,7 +204,6 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K10", failure = "page after a long pause")
   void renameAcrossAnOldPageEndIsDetected() {
     var ends = new PageEnds(index);
     var end =
@@ -217,6 +218,65 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     assertThat(catchThrowable(() -> world.await(ends.checkEnd(end))))
         .as("page after a long pause")
         .isNotNull();
+  }
+
+  @Test
+  void pageEndIsProtectedForHoursAndThenExpires() {
+    PageEnd crossed = recordPageEnd("", "a/b/file");
+    PageEnd unaffected = recordPageEnd("other/", "other/file");
+    renamePath("/a", "/output");
+    world.runFor(Duration.ofMinutes(355));
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(crossed));
+    checkPageEnd(unaffected);
+
+    world.runFor(Duration.ofMinutes(15));
+    checkPageEnd(crossed);
+    assertThat(cluster.countRows(Table.RENAMED_KEY)).isZero();
+  }
+
+  @Test
+  void listingThatStartsAgainPassesAnOldPageEnd() {
+    recordPageEnd("", "a/b/file");
+    renamePath("/a", "/output");
+    renamePath("/output", "/a");
+    world.runFor(Duration.ofMinutes(3));
+
+    checkPageEnd(recordPageEnd("", "a/b/file"));
+  }
+
+  @Test
+  @KnownIssue(id = "K10", failure = "page of the paused listing")
+  void oldPageEndIsProtectedAfterAnotherListingEndedThere() {
+    PageEnd paused = recordPageEnd("", "a/b/file");
+    renamePath("/a", "/output");
+    world.runFor(Duration.ofMinutes(3));
+    recordPageEnd("", "a/b/file");
+
+    assertThat(catchThrowable(() -> checkPageEnd(paused)))
+        .as("page of the paused listing")
+        .isNotNull();
+  }
+
+  @Test
+  void renameOfTheLastListedFileOutOfThePrefixCrossesNoPageEnd() {
+    commitFile(FILE, FileEntry.newBuilder());
+    PageEnd end = recordPageEnd("a/", "a/b/file");
+    renamePath(FILE, "/processed");
+
+    checkPageEnd(end);
+  }
+
+  @Test
+  void manyRenamesElsewhereCrossNoPageEnd() {
+    PageEnd end = recordPageEnd("a/b/", "a/b/file");
+    Transaction transaction = index.beginTransaction();
+    for (int i = 0; i < 20_000; i++) {
+      transaction.logRename(/* partition= */ 0, Role.SOURCE, "a/a/" + i);
+      transaction.logRename(/* partition= */ 0, Role.DESTINATION, "a/c/" + i);
+    }
+    world.await(transaction.commit());
+
+    checkPageEnd(end);
   }
 
   @Test
@@ -241,6 +301,21 @@ class MutationGuardTest extends NamespaceFixture<Services> {
 
     world.await(ends.checkEnd(unaffected));
     assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> world.await(ends.checkEnd(crossed)));
+  }
+
+  private PageEnd recordPageEnd(String prefix, String lastKey) {
+    PageEnd end =
+        PageEnd.newBuilder()
+            .setPrefix(prefix)
+            .setLastKey(lastKey)
+            .setSnapshotTimestamp(world.await(index.takeTimestamp()))
+            .build();
+    world.await(new PageEnds(index).recordEnd(end));
+    return end;
+  }
+
+  private void checkPageEnd(PageEnd end) {
+    world.await(new PageEnds(index).checkEnd(end));
   }
 
   private void renewGuard() {

@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.RenameRows;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.PathCheck;
@@ -59,6 +60,7 @@ public final class Transaction {
   private final Map<Integer, PartitionChanges> partitions = new TreeMap<>();
   private final Commit.Builder commit = Commit.newBuilder();
   private long latestRemovalSecond;
+  private long latestImportSecond;
 
   Transaction(Committer committer, LayoutCache layoutCache, boolean background) {
     this.committer = committer;
@@ -97,6 +99,13 @@ public final class Transaction {
     if (!row.hasValue()) {
       row.setValueIfAbsent(value);
     }
+  }
+
+  /**
+   * Writes the {@link RenameRows} row of {@code key} at the commit's timestamp. Never conflicts.
+   */
+  public void logRename(int partition, RenameRows.Role role, String key) {
+    getRow(partition, RenameRows.getPendingKey(role, key)).setLogRename(true);
   }
 
   public void deleteRow(int partition, ByteString key) {
@@ -155,6 +164,15 @@ public final class Transaction {
 
   public void recordRemovalSecond(long epochSecond) {
     latestRemovalSecond = Math.max(latestRemovalSecond, epochSecond);
+  }
+
+  /** Returns the latest store date that an import queued by this transaction covers, or 0. */
+  public long getLatestImportSecond() {
+    return latestImportSecond;
+  }
+
+  public void recordImportSecond(long epochSecond) {
+    latestImportSecond = Math.max(latestImportSecond, epochSecond);
   }
 
   public void putTombstone(SlotKey slot, Removal removal) {

@@ -22,9 +22,6 @@ public final class DirectoryIds {
    */
   public static final int FIRST_KEY_CHANGE_LOG = MAX_PARTITION_COUNT - 64;
 
-  /** The history of the ids from this one to {@link #FIRST_KEY_CHANGE_LOG} holds the renames. */
-  public static final int FIRST_RENAME_LOG = 256;
-
   private DirectoryIds() {}
 
   /**

@@ -34,6 +34,8 @@ public enum Table {
   DROPPED_SHARD(22),
   /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */
   REQUEST(23),
+  /** (period, role, renamed key) to a timestamp. See {@link RenameRows}. */
+  RENAMED_KEY(80),
   /** Partition 0: the next unallocated directory number. */
   ID_COUNTER(24),
   /** Directory id to ParentLink, in the id's link partition. */

@@ -69,9 +69,13 @@ final class LockTable {
 
   private boolean hasLeadershipEnded;
 
-  /** A write if absent locks a key of its own, just after the row's. Only range reads meet it. */
+  private static boolean isCommutative(RowUpdate row) {
+    return row.hasValueIfAbsent() || row.hasLogRename();
+  }
+
+  /** A commutative write locks a key of its own, just after the row's. Only range reads meet it. */
   private static byte[] getLockKey(RowUpdate row, TransactionId id) {
-    return (row.hasValueIfAbsent() ? row.getKey().concat(id.toByteString()) : row.getKey())
+    return (isCommutative(row) ? row.getKey().concat(id.toByteString()) : row.getKey())
         .toByteArray();
   }
 
@@ -88,7 +92,7 @@ final class LockTable {
       return;
     }
     for (RowUpdate row : update.getRowsList()) {
-      if (!row.hasValueIfAbsent() && rows.containsKey(row.getKey().toByteArray())) {
+      if (!isCommutative(row) && rows.containsKey(row.getKey().toByteArray())) {
         throw new ConflictException("A row is locked");
       }
     }

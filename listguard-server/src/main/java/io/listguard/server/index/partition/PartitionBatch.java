@@ -11,6 +11,7 @@ import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
 import io.listguard.server.index.format.HistoryWriter;
 import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.RenameRows;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.SlotKey;
@@ -120,6 +121,7 @@ final class PartitionBatch {
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
     rows.deleteBelow(Table.HISTORY, ShardRows.getHistoryBucket(newHorizon));
     rows.deleteBelow(Table.REQUEST, newHorizon);
+    RenameRows.deleteExpired(rows, newHorizon);
     rows.scan(
         Table.DROPPED_SHARD.newKey().build(),
         Table.DROPPED_SHARD.newKey().add(newHorizon).build(),
@@ -242,6 +244,8 @@ final class PartitionBatch {
         rows.delete(row.getKey());
       } else if (row.hasValueIfAbsent()) {
         rows.putIfAbsent(row.getKey(), row.getValueIfAbsent());
+      } else if (row.hasLogRename()) {
+        RenameRows.writeRow(rows, row.getKey(), writeTimestamp);
       }
     }
     update.getShardsList().forEach(shard -> applyShard(shard, writeTimestamp));

@@ -282,8 +282,12 @@ public final class PartitionLeader {
               query.getStartKey(),
               query.getEndKey(),
               row ->
-                  result.addKeys(row.key()).addValues(row.value()).getKeysCount() < query.getLimit()
-                      && remainingBytes.addAndGet(-row.value().size()) > 0);
+                  ByteString.unsignedLexicographicalComparator()
+                              .compare(row.value(), query.getMinValue())
+                          < 0
+                      || (result.addKeys(row.key()).addValues(row.value()).getKeysCount()
+                              < query.getLimit()
+                          && remainingBytes.addAndGet(-row.value().size()) > 0));
     }
     return result.build();
   }
