@@ -165,7 +165,10 @@ public record DirectChanges(
                   returned.add(suspect);
                 } else if (object == null
                     || matchesEntry(object, slot)
-                    || predatesEntry(object, slot)) {
+                    || predatesEntry(object, slot)
+                    // It left the key with the file, so the key's tombstones are not its own.
+                    || object.lastModified().getEpochSecond()
+                        <= view.directory().getRenameSecond(slot.getEntry())) {
                   resolveSuspect(view, suspect, object, observation, changes);
                 } else {
                   changed.add(suspect);
@@ -279,13 +282,19 @@ public record DirectChanges(
   public CompletableFuture<Map<String, ObjectSummary>> findReplacedSources(
       DirectoryView view, List<String> names) {
     return findCoveredSources(view, names)
-        .thenApply(
-            sources ->
-                Maps.filterEntries(
-                    sources,
-                    source ->
-                        !matchesEntry(source.getValue(), view.getSlot(source.getKey()))
-                            && !predatesEntry(source.getValue(), view.getSlot(source.getKey()))));
+        .thenCombine(
+            findFallbackCopies(view, names),
+            (shown, copies) -> {
+              Map<String, ObjectSummary> sources =
+                  new LinkedHashMap<>(
+                      Maps.transformValues(copies, FallbackCopies::toSourceSummary));
+              sources.putAll(shown);
+              return Maps.filterEntries(
+                  sources,
+                  source ->
+                      !matchesEntry(source.getValue(), view.getSlot(source.getKey()))
+                          && !predatesEntry(source.getValue(), view.getSlot(source.getKey())));
+            });
   }
 
   /**
@@ -328,29 +337,43 @@ public record DirectChanges(
    */
   public CompletableFuture<Map<String, FileEntry>> findFallbackSources(
       DirectoryView view, Collection<String> names) {
-    Map<String, FileEntry> files =
-        Maps.filterValues(
-            Maps.toMap(names, name -> view.getSlot(name).getEntry().getFile()),
-            file -> StagingKeys.isNaturalKey(file.getObjectKey()));
     Map<String, FileEntry> sources = new LinkedHashMap<>();
-    return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
-        .findCopies(files.values().stream().map(FileEntry::getObjectKey).toList())
+    return findFallbackCopies(view, names)
         .thenCompose(
             copies -> {
-              files.forEach(
-                  (name, file) -> {
-                    long second = view.directory().getRenameSecond(view.getSlot(name).getEntry());
-                    FallbackCopies.selectLatest(
-                            copies.get(file.getObjectKey()),
-                            copy ->
-                                copy.getSourceEtag().equals(StoreView.getObjectEtag(file))
-                                    && copy.getSourceEpochSecond() <= second)
-                        .ifPresent(
-                            copy -> sources.put(name, FallbackCopies.redirectToCopy(file, copy)));
+              copies.forEach(
+                  (name, copy) -> {
+                    FileEntry file = view.getSlot(name).getEntry().getFile();
+                    if (copy.getSourceEtag().equals(StoreView.getObjectEtag(file))) {
+                      sources.put(name, FallbackCopies.redirectToCopy(file, copy));
+                    }
                   });
               return findCoveredSources(view, List.copyOf(sources.keySet()));
             })
         .thenApply(covered -> Maps.filterKeys(sources, name -> !covered.containsKey(name)));
+  }
+
+  /** Returns the copy of the latest version that each of the renamed files {@code names} had. */
+  private CompletableFuture<Map<String, FallbackCopy>> findFallbackCopies(
+      DirectoryView view, Collection<String> names) {
+    Map<String, Entry> files =
+        Maps.filterValues(
+            Maps.toMap(names, name -> view.getSlot(name).getEntry()),
+            entry -> StagingKeys.isNaturalKey(entry.getFile().getObjectKey()));
+    return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
+        .findCopies(files.values().stream().map(entry -> entry.getFile().getObjectKey()).toList())
+        .thenApply(
+            copies -> {
+              Map<String, FallbackCopy> selected = new LinkedHashMap<>();
+              files.forEach(
+                  (name, entry) ->
+                      FallbackCopies.selectForFile(
+                              copies.get(entry.getFile().getObjectKey()),
+                              entry,
+                              view.directory().getRenameSecond(entry))
+                          .ifPresent(copy -> selected.put(name, copy)));
+              return selected;
+            });
   }
 
   /**

@@ -29,13 +29,13 @@ public interface NamespaceListener extends StoreRecords {
 
   /**
    * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
-   * {@code timeout}. It never fails.
+   * {@code timeout}. It never fails. Returns the store date after which the call may return, or 0.
    *
    * @param cutoffSecond the {@code cutoff_epoch_second} of the reply
    */
-  default CompletableFuture<Void> finishDeletes(
+  default CompletableFuture<Long> finishDeletes(
       List<Delete> deletes, long cutoffSecond, Duration timeout) {
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(0L);
   }
 
   /**

@@ -202,7 +202,8 @@ public final class NamespaceService {
                         deletes,
                         response.getCutoffEpochSecond(),
                         replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
-                    .thenApply(unused -> response));
+                    .thenApply(
+                        second -> second == 0 ? response : updateReturnDelay(response, second)));
   }
 
   /** Makes the client return after {@code cutoffSecond} too. */

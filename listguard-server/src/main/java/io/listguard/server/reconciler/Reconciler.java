@@ -220,7 +220,12 @@ public final class Reconciler implements AutoCloseable {
     // Its sender has its own permits, so that no client waits behind the backlog.
     var fallbackCopier =
         new FallbackCopier(
+            scheduler,
+            config,
             new FallbackCopies(rowFinder),
+            probe,
+            clock,
+            monitor,
             new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
     listener.copier =
         new RenamedSourceCopier(recorder, namespace, views, ownership, monitor, fallbackCopier);

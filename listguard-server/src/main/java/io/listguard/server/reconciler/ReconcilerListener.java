@@ -119,11 +119,11 @@ public final class ReconcilerListener implements NamespaceListener {
   }
 
   @Override
-  public CompletableFuture<Void> finishDeletes(
+  public CompletableFuture<Long> finishDeletes(
       List<Delete> deletes, long cutoffSecond, Duration timeout) {
     AdoptedObjectDeleter started = deleter;
     return started == null
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(0L)
         : started.deleteObjects(deletes, cutoffSecond, timeout);
   }
 

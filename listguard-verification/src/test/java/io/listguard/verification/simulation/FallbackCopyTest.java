@@ -2,6 +2,7 @@ package io.listguard.verification.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
@@ -10,6 +11,8 @@ import io.listguard.client.OpenFile;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.testing.TestBucket;
@@ -20,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,7 +128,6 @@ class FallbackCopyTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 2", failure = "the files after the return")
   void overwrittenFileThatReturnsToItsKeyWithAnotherDirectoryStaysListed() {
     bucket.putObject("other/day/sibling", "first");
     world.runFor(LAG.multipliedBy(2));
@@ -240,5 +244,129 @@ class FallbackCopyTest {
     gate.stopMatching();
     gate.releaseMessages();
     world.await(call);
+  }
+
+  private void assertSurvivesOverwrite() {
+    bucket.putObject("staging/day/part", "second job");
+    assertConvergesTo(Map.of("output/day/part", "first", "staging/day/part", "second job"));
+  }
+
+  private void setOutage(boolean failing) {
+    bucket.getControl().configure(Map.of("simulator.error-rate", failing ? "1" : "0"));
+  }
+
+  @Test
+  void expiredCopyIsRepeatedBeforeTheReply() {
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(message -> message.kind().equals("copyObject"));
+    world.schedule(Duration.ofSeconds(5), gate::releaseMessages);
+    renamePath("/staging", "/output");
+
+    assertSurvivesOverwrite();
+  }
+
+  @Test
+  void copyThatMeetsACachedAbsenceIsRepeated() {
+    bucket.deleteObject("staging/day/part");
+    assertThatThrownBy(() -> bucket.awaitRequest(store -> store.headObject("staging/day/part")))
+        .hasCauseInstanceOf(ObjectStoreException.class);
+    bucket.getControl().configure(Map.of("simulator.overwrite-lag", "4s"));
+    bucket.putObject("staging/day/part", "first");
+    setLag(Duration.ZERO);
+    renamePath("/staging", "/output");
+
+    assertSurvivesOverwrite();
+  }
+
+  @Test
+  void failedListingOfARenamedDirectoryIsRepeated() {
+    var failed = new AtomicBoolean();
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("listObjects")
+              && arguments[0].equals(ListRequest.ofPrefix("staging/"))
+              && !failed.getAndSet(true)) {
+            setOutage(true);
+            world.schedule(Duration.ofSeconds(6), () -> setOutage(false));
+          }
+        });
+    renamePath("/staging", "/output");
+
+    assertThat(failed).isTrue();
+    assertSurvivesOverwrite();
+  }
+
+  @Test
+  void renameInAStoreOutageReturnsAtItsCutoffAndIsCopiedAfterTheOutage() {
+    importRoot();
+    setOutage(true);
+    world.runFor(LAG.multipliedBy(2));
+    CompletableFuture<Void> call = client.renameAsync("/staging", "/_temporary");
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(call).isCompleted();
+    world.runFor(LAG);
+    setOutage(false);
+    world.runFor(LAG);
+    bucket.putObject("staging/day/part", "second job");
+
+    assertConvergesTo(Map.of("_temporary/day/part", "first", "staging/day/part", "second job"));
+  }
+
+  @Test
+  void hedgedAttemptsShareOneCopy() {
+    var copyCount = new AtomicInteger();
+    bucket.setCallListener(
+        (method, arguments) -> copyCount.addAndGet(method.getName().equals("copyObject") ? 1 : 0));
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(
+            message -> message.kind().equals("copyObject") && message.reply());
+    world.schedule(Duration.ofSeconds(5), gate::releaseMessages);
+    world.await(
+        deployment
+            .startClient(1, /* singleNode= */ false, Duration.ofMinutes(1))
+            .api()
+            .renameAsync("/staging", "/output"));
+
+    assertThat(copyCount).hasValue(1);
+  }
+
+  @Test
+  void hedgedAttemptReplacesACopyThatStalls() {
+    deployment.gates.addGate(message -> message.kind().equals("copyObject"), 1);
+    world.await(
+        deployment
+            .startClient(1, /* singleNode= */ false, Duration.ofSeconds(9))
+            .api()
+            .renameAsync("/staging", "/output"));
+    bucket.putObject("staging/day/part", "second job");
+    world.runFor(LAG.multipliedBy(10));
+
+    assertThat(bucket.getContents()).containsEntry("output/day/part", "first");
+  }
+
+  @Test
+  void copyOfAReplacedVersionIsDeletedWhileAnotherFileOwnsItsKey() {
+    renamePath("/staging/day/part", "/output");
+    bucket.putObject("staging/day/part", "second job");
+    while (!listFiles("/").contains("staging/day/part")) {
+      world.runFor(Duration.ofMillis(200));
+    }
+    renamePath("/staging/day/part", "/_temporary");
+    world.await(client.deleteAsync("/output", DeleteMode.RECURSIVE));
+    world.runFor(LAG.multipliedBy(8));
+
+    assertThat(bucket.getContents()).containsValue("second job").doesNotContainValue("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/staging, output/day/part", "/staging/day/part, output"})
+  void overwriteThatTheEntryMissesSurvivesAnotherOverwrite(String source, String newKey) {
+    importRoot();
+    bucket.putObject("staging/day/part", "second job");
+    world.runFor(LAG.multipliedBy(2));
+    renamePath(source, "/output");
+    bucket.putObject("staging/day/part", "third job");
+
+    assertConvergesTo(Map.of(newKey, "second job", "staging/day/part", "third job"));
   }
 }

@@ -2,7 +2,6 @@ package io.listguard.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.listguard.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,7 +50,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 3", failure = "still has the removed version")
   void fallbackCopyOfARemovedVersionIsDeletedWhileItsKeyHasAProblem() {
     Simulation.Report report = Simulation.runSeed(99311);
 

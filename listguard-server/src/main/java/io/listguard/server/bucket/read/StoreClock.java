@@ -57,6 +57,7 @@ public final class StoreClock {
   private @Nullable CompletableFuture<Instant> reading;
   private long requestedNanos;
   private volatile long lastEpochSecond;
+  private volatile boolean failing;
   private volatile @Nullable Bounds bounds;
 
   public StoreClock(Scheduler scheduler, ObjectStore store, ReconcilerConfig config) {
@@ -71,7 +72,11 @@ public final class StoreClock {
     long now = scheduler.nanoTime();
     if (reading == null || now - requestedNanos > REUSE_INTERVAL.toNanos()) {
       requestedNanos = now;
-      reading = store.readClock().thenApplyAsync(time -> recordReading(time, now), scheduler);
+      reading =
+          store
+              .readClock()
+              .whenComplete((time, failure) -> failing = failure != null)
+              .thenApplyAsync(time -> recordReading(time, now), scheduler);
     }
     return reading;
   }
@@ -85,6 +90,11 @@ public final class StoreClock {
     Bounds known = bounds;
     bounds = known == null ? sample : known.intersect(sample);
     return time;
+  }
+
+  /** Returns whether the reading that ended last has failed, after the store's retries. */
+  public boolean isFailing() {
+    return failing;
   }
 
   /** Returns the latest reading, or 0. */

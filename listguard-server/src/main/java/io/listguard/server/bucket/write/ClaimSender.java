@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * The only code that changes natural keys.
@@ -141,9 +142,16 @@ public final class ClaimSender {
         .setCutoffEpochSecond(cutoffSecond)
         .setStagingKey(key);
     RowAddress owned = rowKeys.locateOwnershipRow(key);
-    Consumer<Transaction> requireUnowned = owned::requireAbsent;
+    FallbackCopy pending = claim.getWrite().getFallbackCopy();
     return new ClaimAttempt(
-        key, claim.build(), file.getFile(), requireUnowned.andThen(owned::putEmpty));
+        key,
+        claim.build(),
+        file.getFile(),
+        transaction -> {
+          owned.requireAbsent(transaction);
+          owned.putEmpty(transaction);
+          rowKeys.locateFallback(pending).put(transaction, pending);
+        });
   }
 
   /**
@@ -156,18 +164,27 @@ public final class ClaimSender {
    */
   public CompletableFuture<List<ClaimAttempt>> startAttempts(
       List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
-    return startBatches(groups, observedNanos, precondition, /* awaitsResults= */ false);
+    return startBatches(
+        groups, observedNanos, precondition, UnaryOperator.identity(), /* awaitsResults= */ false);
   }
 
-  /** As {@link #startAttempts}, but completes only after the requests have ended. */
-  public CompletableFuture<List<ClaimAttempt>> runAttempts(List<List<ClaimAttempt>> groups) {
-    return startBatches(groups, scheduler.nanoTime(), transaction -> {}, /* awaitsResults= */ true);
+  /**
+   * As {@link #startAttempts}, but completes only after the requests have ended, with their
+   * results.
+   *
+   * @param windowAdjuster is applied to the request window when a claim is written
+   */
+  public CompletableFuture<List<ClaimAttempt>> runAttempts(
+      List<List<ClaimAttempt>> groups, UnaryOperator<Duration> windowAdjuster) {
+    return startBatches(
+        groups, scheduler.nanoTime(), transaction -> {}, windowAdjuster, /* awaitsResults= */ true);
   }
 
   private CompletableFuture<List<ClaimAttempt>> startBatches(
       List<List<ClaimAttempt>> groups,
       long observedNanos,
       Consumer<Transaction> precondition,
+      UnaryOperator<Duration> windowAdjuster,
       boolean awaitsResults) {
     int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, config.maxStoreRequests());
     List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
@@ -180,7 +197,8 @@ public final class ClaimSender {
                         List::size,
                         key.writing() ? writeBatchSize : ObjectStore.MAX_KEYS_PER_REQUEST)));
     return Futures.mapAll(
-            batches, batch -> startBatch(batch, observedNanos, precondition, awaitsResults))
+            batches,
+            batch -> startBatch(batch, observedNanos, precondition, windowAdjuster, awaitsResults))
         .thenApply(
             results ->
                 results.stream()
@@ -208,41 +226,52 @@ public final class ClaimSender {
       List<List<ClaimAttempt>> groups,
       long observedNanos,
       Consumer<Transaction> precondition,
+      UnaryOperator<Duration> windowAdjuster,
       boolean awaitsResults) {
     List<ClaimAttempt> attempts = groups.stream().flatMap(List::stream).toList();
     int permitCount = splitIntoSequences(attempts).size();
     var claims = new ChangeBatch(index, precondition);
     var claimed = new CompletableFuture<List<ClaimedBatch>>();
     var results = new ChangeBatch(index);
-    Function<ClaimedBatch, CompletableFuture<Void>> sendRequests =
+    Function<ClaimedBatch, CompletableFuture<ClaimedBatch>> sendRequests =
         batch ->
             sendAttempts(batch.attempts(), observedNanos)
-                .thenAccept(sent -> recordResults(batch.row(), sent, results));
-    CompletableFuture<Void> finished =
-        limiter
-            .run(
-                permitCount,
-                () -> {
-                  Futures.forward(
-                      Futures.call(clock::readTime)
-                          .thenCompose(
-                              now ->
-                                  claims.commitTogether(
-                                      groups,
-                                      (part, transaction) -> writeClaims(transaction, part, now))),
-                      claimed);
-                  return claimed.thenComposeAsync(
-                      batches -> Futures.runAll(batches, sendRequests), scheduler);
-                })
-            .thenCompose(unused -> results.commit())
-            .exceptionally(monitor::reportFailure);
-    return awaitsResults ? finished.thenCompose(unused -> claimed) : claimed;
+                .thenApply(
+                    sent -> {
+                      recordResults(batch.row(), sent, results);
+                      return new ClaimedBatch(batch.row(), sent);
+                    });
+    CompletableFuture<List<ClaimedBatch>> ended =
+        limiter.run(
+            permitCount,
+            () -> {
+              Futures.forward(
+                  Futures.call(clock::readTime)
+                      .thenCompose(
+                          now ->
+                              claims.commitTogether(
+                                  groups,
+                                  (part, transaction) ->
+                                      writeClaims(transaction, part, now, windowAdjuster))),
+                  claimed);
+              return claimed.thenComposeAsync(
+                  batches -> Futures.mapAll(batches, sendRequests), scheduler);
+            });
+    CompletableFuture<Void> recorded =
+        ended.thenCompose(unused -> results.commit()).exceptionally(monitor::reportFailure);
+    return awaitsResults ? recorded.thenCompose(unused -> ended) : claimed;
   }
 
   private ClaimedBatch writeClaims(
-      Transaction transaction, List<List<ClaimAttempt>> groups, Instant now) {
+      Transaction transaction,
+      List<List<ClaimAttempt>> groups,
+      Instant now,
+      UnaryOperator<Duration> windowAdjuster) {
     List<ClaimAttempt> planned = groups.stream().flatMap(List::stream).toList();
-    Duration window = Collections.max(Lists.transform(planned, this::getWindow));
+    Duration window =
+        Comparators.min(
+            windowAdjuster.apply(Collections.max(Lists.transform(planned, this::getWindow))),
+            MAX_WINDOW);
     long deadline = now.plus(window).getEpochSecond();
     long dueTimestamp = recorder.getDueTimestamp(window.plus(config.getVisibilityDelay()));
     List<ClaimAttempt> attempts =
@@ -283,7 +312,7 @@ public final class ClaimSender {
       monitor.reportStoreChange(last.key(), last.claim().hasWrite());
     }
     StoredRow updated = createRow(sent);
-    if (!updated.equals(row)) {
+    if (!updated.equals(row) || last.claim().getWrite().hasFallbackCopy()) {
       results.add(
           row,
           transaction -> {
@@ -295,10 +324,15 @@ public final class ClaimSender {
   }
 
   private void recordFallback(Transaction transaction, Claim claim) {
-    if (claim.getAcknowledged() && claim.getWrite().hasFallbackCopy()) {
-      FallbackCopy copy =
-          claim.getWrite().getFallbackCopy().toBuilder().setStagingEtag(claim.getEtag()).build();
-      rowKeys.locateFallback(copy).put(transaction, copy);
+    if (!claim.getWrite().hasFallbackCopy()) {
+      return;
+    }
+    FallbackCopy copy = claim.getWrite().getFallbackCopy();
+    RowAddress address = rowKeys.locateFallback(copy);
+    if (claim.getAcknowledged()) {
+      address.put(transaction, copy.toBuilder().setStagingEtag(claim.getEtag()).build());
+    } else {
+      address.delete(transaction);
     }
   }
 
@@ -369,7 +403,8 @@ public final class ClaimSender {
             (claim, failure) ->
                 failure == null
                     ? attempt.withClaim(claim)
-                    : recordFailure(attempt, Futures.unwrap(failure)));
+                    : recordFailure(attempt, Futures.unwrap(failure))
+                        .withFailure(Futures.unwrap(failure)));
   }
 
   private static Claim.Builder acknowledge(ClaimAttempt attempt) {

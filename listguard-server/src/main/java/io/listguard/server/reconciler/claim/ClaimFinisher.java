@@ -10,6 +10,7 @@ import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.StagingKeys;
@@ -34,7 +35,8 @@ public record ClaimFinisher(
     ObjectClassifier classifier) {
   /**
    * Hides the version of each claim that a direct write has replaced, since a stale answer can show
-   * it again. It must complete before {@link #applyDecision} commits.
+   * it again, and gives up its fallback copies. It must complete before {@link #applyDecision}
+   * commits.
    */
   CompletableFuture<Void> retainReplacedVersions(Collection<ClaimRowDecision> decisions) {
     Map<String, Long> seconds = new LinkedHashMap<>();
@@ -47,7 +49,9 @@ public record ClaimFinisher(
                 observed.getEpochSecond() - 1));
       }
     }
-    return retainedTombstones.retainObjects(seconds);
+    return retainedTombstones
+        .retainObjects(seconds)
+        .thenCompose(unused -> new FallbackCopies(retainedTombstones.rows()).deleteRows(seconds));
   }
 
   /** Each claim that does not end gets a row of its own, for a later scan. */

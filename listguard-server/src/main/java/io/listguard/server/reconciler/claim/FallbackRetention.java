@@ -10,6 +10,7 @@ import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
@@ -29,7 +30,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Invariant: the copy of a deleted object stays for the delete grace. That of a renamed one
  * stays while a file at another path can refer to its source key: while that key's prefix is
- * locked, or the key is owned by anything but the file at its own path.
+ * locked, or the key is owned by anything but the file at its own path, until the claim that
+ * deletes the copied version has ended.
  */
 public record FallbackRetention(
     ReconcilerConfig config,
@@ -56,23 +58,23 @@ public record FallbackRetention(
                 findDisplacedKeys(
                         siblings.getKey(),
                         siblings.getValue().stream().map(FallbackCopy::getSourceKey).toList())
-                    .thenCompose(displacedKeys -> findUndeleted(siblings.getValue(), displacedKeys))
+                    .thenCompose(this::findUndeleted)
                     .thenAccept(neededKeys::addAll))
         .thenApply(unused -> neededKeys);
   }
 
   /**
-   * Returns the staging keys of those {@code copies} of {@code sourceKeys} whose version has no
-   * verified delete. After that delete, the key's owner is another file.
+   * Returns the staging keys of those copies of {@code sourceKeys} whose version's delete claim has
+   * not ended. Its end leaves a verified tombstone or removes the copy's row, and the key's owner
+   * is then another file.
    */
-  private CompletableFuture<List<String>> findUndeleted(
-      Collection<FallbackCopy> copies, Set<String> sourceKeys) {
+  private CompletableFuture<List<String>> findUndeleted(Set<String> sourceKeys) {
     return new RetainedTombstones(namespace.getIndex(), rowFinder)
         .findObjects(List.copyOf(sourceKeys))
-        .thenApply(
-            tombstones ->
-                copies.stream()
-                    .filter(copy -> sourceKeys.contains(copy.getSourceKey()))
+        .thenCombine(
+            new FallbackCopies(rowFinder).findCopies(sourceKeys),
+            (tombstones, rows) ->
+                rows.values().stream()
                     .filter(
                         copy ->
                             tombstones.get(copy.getSourceKey()).stream()

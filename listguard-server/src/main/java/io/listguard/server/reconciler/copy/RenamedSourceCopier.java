@@ -29,8 +29,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * comes a lag bound later, and a producer may have reused the old key by then.
  *
  * <p>It covers the files and directories that came from the store, and the files in those
- * directories. What remains at the timeout is copied after the reply.
+ * directories. What remains at the timeout is copied after the reply, and so is everything in an
+ * outage of the store. Failed reads and copies are repeated.
  */
 public record RenamedSourceCopier(
     WorkRecorder recorder,
@@ -49,27 +54,42 @@ public record RenamedSourceCopier(
     FallbackCopier copier) {
   private static final int MAX_CONCURRENT_SUBDIRECTORIES = 16;
 
+  /** By then, a store that has recovered has answered the first copy's reading of its clock. */
+  private static final Duration OUTAGE_CHECK_DELAY = Duration.ofMillis(500);
+
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishRenames}. */
   public CompletableFuture<Long> copySources(List<Rename> renames, Duration timeout) {
     List<Rename> exposed = renames.stream().filter(this::mayHaveDirectWriters).toList();
     if (exposed.isEmpty() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
       return completedFuture(0L);
     }
-    var walk = new SourceWalk();
+    Duration replyTimeout = Comparators.max(Duration.ZERO, timeout);
+    var walk = new SourceWalk(replyTimeout.dividedBy(2));
     var reply = new CompletableFuture<Void>();
     Scheduler.Timer timer =
+        recorder.scheduler().scheduleTimeout(replyTimeout, () -> reply.complete(null));
+    Scheduler.Timer outageTimer =
         recorder
             .scheduler()
-            .scheduleTimeout(Comparators.max(Duration.ZERO, timeout), () -> reply.complete(null));
+            .scheduleTimeout(
+                OUTAGE_CHECK_DELAY,
+                () -> {
+                  if (walk.latestCutoffSecond.get() != 0 && copier.clock().isFailing()) {
+                    reply.complete(null);
+                  }
+                });
     Futures.forward(
         Futures.runAll(
                 Multimaps.index(
                         exposed, rename -> rename.getDestination().getParent().getDirectoryId())
                     .asMap()
                     .entrySet(),
-                siblings -> walk.visitDestinations(siblings.getKey(), siblings.getValue()))
-            .exceptionally(monitor::reportFailure)
-            .thenRun(timer::cancel),
+                siblings ->
+                    walk.repeatAfterFailure(
+                        () -> walk.visitDestinations(siblings.getKey(), siblings.getValue())))
+            .thenCompose(unused -> Futures.runAll(walk.lastRounds, lastRound -> lastRound))
+            .thenRun(timer::cancel)
+            .thenRun(outageTimer::cancel),
         reply);
     return reply.thenApply(unused -> walk.latestCutoffSecond.get());
   }
@@ -86,8 +106,39 @@ public record RenamedSourceCopier(
   private final class SourceWalk {
     final AtomicLong latestCutoffSecond = new AtomicLong();
 
+    /** A page does not wait for the repeated copies of its predecessor. */
+    final Queue<CompletableFuture<Void>> lastRounds = new ConcurrentLinkedQueue<>();
+
+    private final Duration takeoverDelay;
+
+    /** Outlasts a cached 404, and the store outages through which a node serves. */
+    private final Duration retryDuration =
+        recorder.config().getVisibilityDelay().plus(recorder.config().ownershipGrace());
+
     /** When the copies so far end at {@code reconciler.max-directory-rate}. */
     private long nextStartNanos = recorder.scheduler().nanoTime();
+
+    SourceWalk(Duration takeoverDelay) {
+      this.takeoverDelay = takeoverDelay;
+    }
+
+    /** Runs {@code visit} until it succeeds or {@code retryDuration} has passed. Never fails. */
+    CompletableFuture<Void> repeatAfterFailure(Supplier<CompletableFuture<Void>> visit) {
+      long deadlineNanos = recorder.scheduler().nanoTime() + retryDuration.toNanos();
+      var failureCount = new AtomicInteger();
+      return Futures.repeatWhile(
+          () ->
+              Futures.call(visit)
+                  .thenApply(unused -> false)
+                  .exceptionallyCompose(
+                      failure -> {
+                        monitor.reportFailure(failure);
+                        return copier
+                            .backOff(failureCount.getAndIncrement())
+                            .thenApply(
+                                unused -> recorder.scheduler().nanoTime() - deadlineNanos < 0);
+                      }));
+    }
 
     private CompletableFuture<Void> copyPaced(List<FallbackCopier.Source> sources) {
       return sources.isEmpty()
@@ -95,7 +146,13 @@ public record RenamedSourceCopier(
           : recorder
               .scheduler()
               .sleep(reserveRate(sources.size()))
-              .thenCompose(unused -> copier.copyObjects(sources));
+              .thenCompose(
+                  unused -> {
+                    FallbackCopier.Progress progress =
+                        copier.copyObjects(sources, takeoverDelay, retryDuration);
+                    lastRounds.add(progress.lastRound());
+                    return progress.firstRound();
+                  });
     }
 
     /** Returns the delay until {@code objectCount} more copies may start. */
@@ -142,7 +199,8 @@ public record RenamedSourceCopier(
       return CompletableFuture.allOf(
           copyPaced(sources),
           Futures.runAll(
-              subdirectoryIds, id -> limiter.run(() -> visitDirectory(id, listedPrefix))));
+              subdirectoryIds,
+              id -> limiter.run(() -> repeatAfterFailure(() -> visitDirectory(id, listedPrefix)))));
     }
 
     /** The root is merged in every cluster, so there only an object of a producer counts. */

@@ -2,6 +2,7 @@ package io.listguard.server.reconciler.delete;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -47,6 +48,9 @@ import java.util.function.Function;
  *
  * <p>Open readers continue from a fallback copy, for which the DELETE waits half of the remaining
  * time.
+ *
+ * <p>Invariant: the store rejects each of these DELETEs once the call has returned. It is signed
+ * until the reply's timeout, and a client whose reply has timed out returns after that.
  */
 public record AdoptedObjectDeleter(
     WorkRecorder recorder,
@@ -60,8 +64,14 @@ public record AdoptedObjectDeleter(
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(10);
 
+  /** A deadline is rounded down to a second. */
+  private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
+
+  /** Covers {@link #DEADLINE_MARGIN}, and the later timeouts of a request's hedged attempts. */
+  private static final int RETURN_MARGIN_SECONDS = 3;
+
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishDeletes}. */
-  public CompletableFuture<Void> deleteObjects(
+  public CompletableFuture<Long> deleteObjects(
       List<Delete> deletes, long cutoffSecond, Duration timeout) {
     Map<Long, Set<String>> keysByDirectory = new LinkedHashMap<>();
     List<String> prefixes = new ArrayList<>();
@@ -84,10 +94,12 @@ public record AdoptedObjectDeleter(
       }
     }
     if ((keysByDirectory.isEmpty() && prefixes.isEmpty())
-        || timeout.isNegative()
         || !ownership.isConfirmed()
         || !ownership.isRecentlyVerified()) {
-      return completedFuture(null);
+      return completedFuture(0L);
+    }
+    if (timeout.isNegative()) {
+      return completedFuture(getReturnSecond());
     }
     var deletion = new Deletion(recorder.scheduler().nanoTime() + timeout.toNanos());
     completeWithin(
@@ -102,7 +114,12 @@ public record AdoptedObjectDeleter(
                     subtrees.scanSubtree(
                         prefix, cutoffSecond, deletion.reply::isDone, deletion::deletePage))),
         deletion.reply);
-    return deletion.reply;
+    return deletion.reply.thenApply(
+        unused -> deletion.getRemainingTime().isZero() ? getReturnSecond() : 0);
+  }
+
+  private long getReturnSecond() {
+    return copier.clock().estimateTime().latestSecond() + RETURN_MARGIN_SECONDS;
   }
 
   /** Completes {@code result} normally when {@code work} has ended, or after {@code timeout}. */
@@ -120,6 +137,10 @@ public record AdoptedObjectDeleter(
 
     Deletion(long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
+    }
+
+    Duration getRemainingTime() {
+      return Duration.ofNanos(Math.max(0, deadlineNanos - recorder.scheduler().nanoTime()));
     }
 
     /** Concurrent attempts of a request can abort each other's claims, so each tries again. */
@@ -197,20 +218,27 @@ public record AdoptedObjectDeleter(
     private CompletableFuture<Boolean> copyAndDelete(
         CompletableFuture<List<Entry>> files, List<ClaimAttempt> attempts, Set<String> keys) {
       var copied = new CompletableFuture<Void>();
+      Duration copyTimeout = getRemainingTime().dividedBy(2);
       completeWithin(
-          Duration.ofNanos(Math.max(0, deadlineNanos - recorder.scheduler().nanoTime()) / 2),
+          copyTimeout,
           files.thenCompose(
               found ->
-                  copier.copyObjects(
-                      Lists.transform(
-                          found, file -> new FallbackCopier.Source(file, /* cutoffSecond= */ 0)))),
+                  copier
+                      .copyObjects(
+                          Lists.transform(
+                              found,
+                              file -> new FallbackCopier.Source(file, /* cutoffSecond= */ 0)),
+                          /* takeoverDelay= */ copyTimeout.dividedBy(2),
+                          /* retryDuration= */ copyTimeout)
+                      .lastRound()),
           copied);
       Set<String> unsentKeys = new LinkedHashSet<>(keys);
       return copied
           .thenCompose(
               unused ->
                   sender.runAttempts(
-                      reply.isDone() ? List.of() : Lists.transform(attempts, List::of)))
+                      reply.isDone() ? List.of() : Lists.transform(attempts, List::of),
+                      window -> Comparators.min(window, getRemainingTime().plus(DEADLINE_MARGIN))))
           .thenCompose(
               sent -> {
                 if (sent.size() < attempts.size()) {
