@@ -61,7 +61,7 @@ public final class Fsck {
   }
 
   public Report checkSubtree(String path, boolean repair) throws IOException {
-    var walk = new Walk(path, getBacklog(path).getPendingCount() == 0);
+    var walk = new Walk(path, getBacklog(path).getPendingCount() == 0, MAX_STORE_ONLY_PAGES);
     walk.checkPages(/* skipsEntries= */ false);
     // A rename can move a directory from the unvisited part of the subtree to the visited part.
     walk.checkPages(/* skipsEntries= */ false);
@@ -73,9 +73,8 @@ public final class Fsck {
 
   /** Returns the confirmed findings of keys at and under {@code path} that no listing shows. */
   public Set<Finding> findHiddenKeys(String path) throws IOException {
-    var walk = new Walk(path, /* idle= */ false);
+    var walk = new Walk(path, /* idle= */ false, /* maxStoreOnlyPages= */ Long.MAX_VALUE);
     walk.checkPages(/* skipsEntries= */ true);
-    walk.reportSkippedDirectories();
     return confirmFindings(path, walk.suspectPages, /* repair= */ false, /* skipsEntries= */ true)
         .keySet();
   }
@@ -84,15 +83,17 @@ public final class Fsck {
   private final class Walk {
     private final String path;
     private final boolean idle;
+    private final long maxStoreOnlyPages;
     private final Map<CheckRequest, CheckResult> suspectPages = new LinkedHashMap<>();
     private final Set<Long> checkedIds = new HashSet<>();
     private long entryCount;
     private long pageCount;
     private long storeOnlyPageCount;
 
-    Walk(String path, boolean idle) {
+    Walk(String path, boolean idle, long maxStoreOnlyPages) {
       this.path = path;
       this.idle = idle;
+      this.maxStoreOnlyPages = maxStoreOnlyPages;
     }
 
     /** Checks the directories that no earlier call has visited. */
@@ -106,7 +107,7 @@ public final class Fsck {
         boolean firstPage = !page.getStorePage() && page.getCursor().isEmpty();
         if ((firstPage && !visitedIds.add(page.getDirectoryId()))
             || (checked && page.getStorePage())
-            || (page.getStoreOnly() && ++storeOnlyPageCount > MAX_STORE_ONLY_PAGES)) {
+            || (page.getStoreOnly() && ++storeOnlyPageCount > maxStoreOnlyPages)) {
           continue;
         }
         CheckResult result =
@@ -124,10 +125,10 @@ public final class Fsck {
     }
 
     void reportSkippedDirectories() {
-      if (storeOnlyPageCount > MAX_STORE_ONLY_PAGES) {
+      if (storeOnlyPageCount > maxStoreOnlyPages) {
         progress.accept(
             "Skipped %d directories that only the store has, after %d pages of them. Import them, or check each by itself"
-                .formatted(storeOnlyPageCount - MAX_STORE_ONLY_PAGES, MAX_STORE_ONLY_PAGES));
+                .formatted(storeOnlyPageCount - maxStoreOnlyPages, maxStoreOnlyPages));
       }
     }
   }
