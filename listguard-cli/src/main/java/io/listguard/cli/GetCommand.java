@@ -20,7 +20,6 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +30,6 @@ import picocli.CommandLine.Parameters;
     description = "Download a file or a directory tree. Each local file is replaced atomically.",
     footer = "%nExample:%n  listguard get /events/day=1 ./day1")
 final class GetCommand extends ClientCommand {
-  private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/(dev|proc/.+)/fd/\\d+");
-
   @Mixin Transfers transfers = new Transfers();
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A file or a directory.")
@@ -71,21 +68,6 @@ final class GetCommand extends ClientCommand {
     transfers.runAll();
   }
 
-  /** Returns the descriptor to which the existing {@code local} leads, such as /proc/1/fd/1. */
-  private static Optional<Path> findDescriptor(Path local) throws IOException {
-    Path path = local.toAbsolutePath();
-    while (true) {
-      path = path.resolveSibling("").toRealPath().resolve(path.getFileName());
-      if (DESCRIPTOR_PATH.matcher(path.toString()).matches()) {
-        return Optional.of(path);
-      }
-      if (!Files.isSymbolicLink(path)) {
-        return Optional.empty();
-      }
-      path = path.resolveSibling(Files.readSymbolicLink(path));
-    }
-  }
-
   private static void downloadFile(
       ListGuardClient client,
       NamespacePath path,
@@ -95,7 +77,7 @@ final class GetCommand extends ClientCommand {
       throws IOException {
     boolean exists = Files.exists(local);
     // A descriptor can be a link to a regular file that the shell has open, so it is not replaced.
-    Optional<Path> descriptor = exists ? findDescriptor(local) : Optional.empty();
+    Optional<Path> descriptor = exists ? FileDescriptors.findDescriptor(local) : Optional.empty();
     if (descriptor.isPresent()) {
       // Opening it again would also allow writes to a file that the JVM has open for reading.
       if (!Files.getPosixFilePermissions(descriptor.get(), LinkOption.NOFOLLOW_LINKS)

@@ -59,6 +59,7 @@ final class PutCommand extends ClientCommand {
           client,
           local,
           destination.endsWith("/") ? target.resolve(String.valueOf(local.getFileName())) : target);
+      var unused = FileDescriptors.findDescriptor(local);
     }
     transfers.runAll();
   }
