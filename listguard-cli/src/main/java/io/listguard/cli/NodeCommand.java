@@ -3,6 +3,7 @@ package io.listguard.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.client.ListGuardClient;
 import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
 import java.io.IOException;
@@ -126,8 +127,17 @@ final class NodeCommand {
 
     @Override
     void run(ListGuardClient client, Output output) throws IOException {
-      var request = AdminRequest.newBuilder().setConfirmDiskNodeId(nodeId).build();
-      int count = client.sendAdmin(request, ADMIN_TIMEOUT).getConfirmedReplicaCount();
+      var request = AdminRequest.newBuilder().setConfirmDiskNodeId(nodeId).setProcessId(0);
+      AdminResponse response = client.sendAdmin(request.build(), ADMIN_TIMEOUT);
+      if (response.hasProcessId()) {
+        response =
+            client.sendAdmin(request.setProcessId(response.getProcessId()).build(), ADMIN_TIMEOUT);
+      }
+      if (response.hasProcessId()) {
+        throw new IOException(
+            "Node " + nodeId + " restarted during the command, so its disk is not confirmed");
+      }
+      int count = response.getConfirmedReplicaCount();
       output.printLine("Confirmed " + count + " waiting replicas of node " + nodeId + ".");
     }
   }

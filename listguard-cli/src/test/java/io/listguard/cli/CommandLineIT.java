@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.listguard.client.ListGuardClient;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.LocalCluster;
 import io.listguard.launcher.PortRange;
@@ -11,10 +12,13 @@ import io.listguard.launcher.ProcessRole;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.AdminResponse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -295,6 +299,18 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void aDescriptorThatTheJvmHasOpenedIsRefused() throws IOException {
+    // The log is the JVM's first file, so the download can reach no file of the JDK.
+    assertFailure(
+        "echo x | listguard put - /unopened; LISTGUARD_JAVA_OPTIONS=-Xlog:gc:file=gc.log listguard get /unopened /dev/fd/3 3>&-",
+        1,
+        "The descriptor is not open");
+    assertFailure("listguard put -f /dev/fd/3 /unopened 3>&-", 1, "The descriptor is not open");
+    assertThat(readOutput("listguard put <(listguard cat /unopened) /piped; listguard cat /piped"))
+        .isEqualTo("x\n");
+  }
+
+  @Test
   void aClosedInputOrATrailingSlashChangesNoFile() throws IOException {
     assertFailure("echo x | listguard put - /kept; listguard put -f - /kept <&-", 1, "descriptor");
     assertFailure("listguard rm /kept/", 2, "PATH is a file");
@@ -368,16 +384,28 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
     assertThat(readOutput("source <(listguard completion); complete -p")).contains("listguard");
   }
 
+  private static AdminResponse sendAdmin(LocalCluster cluster, AdminRequest.Builder request)
+      throws IOException {
+    try (var client = ListGuardClient.builder().environment(cluster.getEnvironment()).build()) {
+      return client.sendAdmin(request.build(), Duration.ofMinutes(1));
+    }
+  }
+
   @Test
   void confirmDiskEndsTheWaitForADeadNode() throws IOException {
     LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER));
     readOutput("listguard mkdir /confirmed; " + AWAIT_RECOVERY);
+    var confirmation = AdminRequest.newBuilder().setConfirmDiskNodeId(1).setProcessId(0);
+    confirmation.setProcessId(sendAdmin(cluster, confirmation).getProcessId());
     cluster.getProcess("index-2").kill();
     cluster.getProcess("index-1").stop();
     cluster.getProcess("index-1").deleteHighWaterMark();
     cluster.getProcess("index-1").start();
     readOutput(
         "timeout 60 bash -c 'until listguard status | grep \"disk may be old\"; do :; done'");
+    assertThat(sendAdmin(cluster, confirmation).getConfirmedReplicaCount())
+        .as("replicas that the request for the earlier process confirmed")
+        .isZero();
     assertFailure("listguard status", 1, "unavailable");
     assertFailure("listguard ls /", 1, "the disk may be old");
 

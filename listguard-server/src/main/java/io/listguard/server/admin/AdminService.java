@@ -12,6 +12,7 @@ import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the requests of admin.proto. */
@@ -24,6 +25,7 @@ public record AdminService(
     StatusCollector status,
     TokenRegistry tokens,
     ProtectedPaths protectedPaths) {
+  private static final long PROCESS_ID = new SecureRandom().nextLong() | 1;
 
   /** Returns a handler that passes all other requests to {@code next}. */
   public RequestHandler createHandler(RequestHandler next) {
@@ -32,6 +34,14 @@ public record AdminService(
             ? runOperation(request.message().getAdmin())
                 .thenApply(result -> RpcMessage.of(Response.newBuilder().setAdmin(result).build()))
             : next.handle(principal, request);
+  }
+
+  private CompletableFuture<AdminResponse.Builder> confirmDisk(AdminRequest request) {
+    var response = AdminResponse.newBuilder();
+    return request.hasProcessId() && request.getProcessId() != PROCESS_ID
+        ? CompletableFuture.completedFuture(response.setProcessId(PROCESS_ID))
+        : CompletableFuture.supplyAsync(replicas::confirmDisk)
+            .thenApply(response::setConfirmedReplicaCount);
   }
 
   private CompletableFuture<AdminResponse.Builder> runOperation(AdminRequest request) {
@@ -63,8 +73,7 @@ public record AdminService(
               .thenApply(response::setProtectedPaths);
       case CONFIRM_DISK_NODE_ID ->
           request.getConfirmDiskNodeId() == nodeId
-              ? CompletableFuture.supplyAsync(replicas::confirmDisk)
-                  .thenApply(response::setConfirmedReplicaCount)
+              ? confirmDisk(request)
               : peers
                   .sendAdmin(request.getConfirmDiskNodeId(), request)
                   .thenApply(response::mergeFrom);
