@@ -1,7 +1,6 @@
 package io.listguard.cli;
 
 import io.listguard.client.ListGuardClient;
-import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.server.admin.StatusReport;
 import java.io.IOException;
@@ -17,9 +16,7 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
-    var request =
-        AdminRequest.newBuilder().setGetClusterStatus(true).setIncludeSurvey(true).build();
-    ClusterStatus status = client.sendAdmin(request, ADMIN_TIMEOUT).getClusterStatus();
+    ClusterStatus status = client.readClusterStatus(ADMIN_TIMEOUT);
     if (json) {
       output.printJson(status);
     } else {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.client.listing.ListingClient;
+import io.listguard.client.transport.ClusterStatusReader;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.client.transport.RetryPolicy;
 import io.listguard.common.Futures;
@@ -15,6 +16,7 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
+import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -460,7 +462,16 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   public CompletableFuture<AdminResponse> sendAdminAsync(AdminRequest request, Duration timeout) {
-    return sendUnhedged(Request.newBuilder().setAdmin(request), timeout, Response::getAdmin);
+    return sendOperatorRequest(Request.newBuilder().setAdmin(request), timeout, Response::getAdmin);
+  }
+
+  /** Returns an unavailable status only if no node finds the cluster available. */
+  public ClusterStatus readClusterStatus(Duration timeout) throws ListGuardException {
+    return Calls.awaitRead(readClusterStatusAsync(timeout));
+  }
+
+  public CompletableFuture<ClusterStatus> readClusterStatusAsync(Duration timeout) {
+    return Calls.start(new ClusterStatusReader(sender, timeout)::readStatus);
   }
 
   /** Sends a request about import or convergence, as {@link #sendAdmin} does. */
@@ -471,17 +482,18 @@ public final class ListGuardClient implements AutoCloseable {
 
   public CompletableFuture<OverlayResponse> sendOverlayAsync(
       OverlayRequest request, Duration timeout) {
-    return sendUnhedged(Request.newBuilder().setOverlay(request), timeout, Response::getOverlay);
+    return sendOperatorRequest(
+        Request.newBuilder().setOverlay(request), timeout, Response::getOverlay);
   }
 
   /** Sends one step of a backup or restore, as {@link #sendAdmin} does. */
   public BackupResponse sendBackup(BackupRequest request, Duration timeout)
       throws ListGuardException {
     return Calls.awaitMutation(
-        sendUnhedged(Request.newBuilder().setBackup(request), timeout, Response::getBackup));
+        sendOperatorRequest(Request.newBuilder().setBackup(request), timeout, Response::getBackup));
   }
 
-  private <T> CompletableFuture<T> sendUnhedged(
+  private <T> CompletableFuture<T> sendOperatorRequest(
       Request.Builder request, Duration timeout, Function<Response, T> getBody) {
     var policy =
         RetryPolicy.forOperatorRequest(

@@ -11,12 +11,14 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -25,6 +27,7 @@ import net.jqwik.api.statistics.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryTest {
   private static final Duration MAX_CALL_TIME = Duration.ofSeconds(10);
@@ -87,6 +90,48 @@ class RetryTest {
         .contains(ErrorCode.UNAVAILABLE);
     assertThat(awaitFailure(client.sendAdminAsync(revocation, timeout)))
         .contains(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void protectIsSentToAnotherNodeWhileOneIsCutOff() {
+    index.replyOverride = request -> Optional.of(completedFuture(Response.getDefaultInstance()));
+    index.faultOfNode = node -> index.attemptCount == 1 ? Fault.REQUEST_LOST : Fault.NONE;
+    var request = AdminRequest.newBuilder().setChangeToken(1);
+    request.getProtectBuilder().setPath("/directory");
+
+    assertThat(awaitFailure(client.sendAdminAsync(request.build(), Duration.ofSeconds(9))))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusIsUnavailableOnlyIfNoNodeFindsAQuorum(boolean hasQuorum) {
+    var answeringNodes = new ArrayDeque<Integer>();
+    index.faultOfNode =
+        node -> {
+          answeringNodes.add(node);
+          return node == 1 ? Fault.CONNECTION_REFUSED : Fault.NONE;
+        };
+    var cutOffNode = new AtomicInteger(-1);
+    index.replyOverride =
+        request -> {
+          answeringNodes.removeIf(node -> node == 1);
+          int node = answeringNodes.remove();
+          cutOffNode.compareAndSet(-1, node);
+          var response = Response.newBuilder();
+          response
+              .getAdminBuilder()
+              .getClusterStatusBuilder()
+              .setAvailable(hasQuorum && node != cutOffNode.get());
+          return Optional.of(completedFuture(response.build()));
+        };
+
+    assertThat(
+            index
+                .scheduler
+                .await(client.readClusterStatusAsync(Duration.ofSeconds(9)))
+                .getAvailable())
+        .isEqualTo(hasQuorum);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.listguard.client.transport;
 
+import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.RequestOrBuilder;
 
 /**
@@ -31,7 +32,16 @@ public record RetryPolicy(long deadlineNanos, boolean hedged, boolean hasEffect)
 
   /** For an admin, overlay or backup request. One that only reads has no unknown outcome. */
   public static RetryPolicy forOperatorRequest(long deadlineNanos, RequestOrBuilder request) {
-    return new RetryPolicy(deadlineNanos, false, !isReadOnly(request));
+    return new RetryPolicy(deadlineNanos, isHedged(request.getAdmin()), !isReadOnly(request));
+  }
+
+  /** These are short, and a late copy of one changes nothing. */
+  private static boolean isHedged(AdminRequest request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_TOKEN, REVOKE_TOKEN_ID, LIST_TOKENS, LIST_KEY_PAIRS, LIST_PROTECTED_PATH -> true;
+      case PROTECT, UNPROTECT_PATH -> request.getChangeToken() != 0;
+      default -> false;
+    };
   }
 
   private static boolean isReadOnly(RequestOrBuilder request) {
