@@ -9,4 +9,4 @@
 **Fix.** The runbook has the option. `token create --config FILE` authenticates with a node's settings file, as `node confirm-disk` does.
 
 **Test.** `BackupIT` reads both commands from the runbook. It revokes `initial-admin`, issues the gateway's token with `--config`, and reads the key pairs with it.
-It fails if the runbook lacks `--gateway`. The script of tools 8 passes since it was adapted to `--config`. **Cost.** None.
+It fails if the runbook lacks `--gateway`, and failed with "Token 'initial-admin' is revoked" when `--config` was ignored. The script of tools 8 passes since it was adapted to `--config`. **Cost.** None.

@@ -18,6 +18,11 @@ Comparing the two dates was rejected: several nodes write the object, so each cl
 **Partial fix.** A cluster that has never served refuses a bucket with staging objects, so it cannot replace an owner that has staged files. It can then also
 restore into a bucket whose ownership object is missing. The test is `aLatecomerThatFindsStagingObjectsDoesNotReplaceTheOwner`.
 
-**Open.** With no object listed under `.listguard/`, a guarded bucket and an unguarded one give the same answer to every request, and the manual promises to serve the second at once.
-Only a wait of about five lag bounds at every first start would tell them apart. Letting the owner win later would lose the newcomer's acknowledged writes instead.
+**Open: no fix exists.** A new cluster gets the same answer to every store request, for any length of time, in two histories:
+
+1. No cluster has guarded the bucket. It must serve, at once (P24).
+2. An owner has acknowledged a delete that the bucket has not followed, its object was deleted, and it is stopped or cannot reach the store. The new cluster must refuse, or it lists the deleted file.
+
+A wait at the first start would detect only an owner that runs and reaches the store, and would break P24. A second ownership object can be deleted like the first.
+Letting the owner win later would lose the newcomer's acknowledged writes instead.
 `aLatecomerDoesNotReplaceAnIdleOwner` is marked as expected to fail.

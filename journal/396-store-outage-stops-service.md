@@ -2,7 +2,7 @@
 
 **ID:** K18. **Found by** a model that read the manual and the journal.
 
-Open. A cluster that cannot reach the store receives the same messages in two histories:
+Open, and no fix exists. A cluster that cannot reach the store receives the same messages in two histories:
 
 1. The store is down. An authoritative listing from the index is right.
 2. Only this cluster is cut off. A restore has replaced it, and a client of the new cluster has deleted a file. The same listing shows that file.

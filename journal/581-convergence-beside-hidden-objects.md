@@ -10,7 +10,7 @@ Like a merged listing, it sees a direct write only once the store lists it.
 
 **Rejected on reading.** Counting the recorded hidden objects. They are only those that one of ListGuard's own listings happened to show.
 
-**Tests.** `CommandLineIT.awaitConvergedFailsBesideAHiddenObject`, and `FsckTest.searchAfterConvergenceFindsAHiddenKey` for six kinds of key and path.
+**Tests.** `CommandLineIT.awaitConvergedFailsBesideAHiddenObject`, and `FsckTest.searchAfterConvergenceFindsAHiddenKey` for six kinds of key and path. All failed with the search removed.
 
 **Cost.** One LIST for each 1,000 keys of each directory under the path, one at a time, and one more read of its entries. Not timed.
 A tree with a hidden key, such as `a//b`, no longer converges until the key is imported, renamed or deleted.

@@ -7,6 +7,6 @@
 **Fix.** `get` follows the links one at a time, and recognizes a descriptor at any step. It writes to its own standard output directly, because a file that is opened again has another offset than the shell's.
 It refuses a descriptor that is not open for writing, which could be a file that the JVM itself is reading.
 
-**Test.** `CommandLineIT.aDownloadThroughALinkToADescriptorKeepsTheOpenFile`.
+**Test.** `CommandLineIT.aDownloadThroughALinkToADescriptorKeepsTheOpenFile`. It failed when standard output was opened again, which is tools-b 6.
 
 **Cost.** None that was measured.
