@@ -8,9 +8,11 @@
 
 **Fix.** If the end of the restore revokes `initial-admin`, it also drops the tokens that the new cluster has issued. The index does not record who issued a token, so those from `--config` go too.
 
-**Open.** The revoked token is still valid until the restore ends, and can manage tokens and nodes or run the restore. Nodes could read the revocations from the bucket at their start,
-but a backup of an earlier release has revocations that the bucket lacks, and the documented restore starts with that token ([tools 9](390-revocations-after-backup.md)). That was not tried.
+**The rest of K30.** The revoked token stayed valid until the restore ended, and could manage tokens and nodes or run the restore. Now a cluster that has never owned the bucket
+reads the revocations from it, and refuses such a token's admin and restore requests. `restore` and `recover` take `--config`, so the refusal comes before the takeover and has a remedy ([tools 9](390-revocations-after-backup.md)).
 
-**Tests.** `RestoreOfAccessRulesTest.aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore`. `aRevokedInitialAdminIsRefusedBeforeTheRestore` is marked as expected to fail.
+A cluster of an earlier release that was never upgraded has left its revocations only in its backups. Its bucket is the same whether or not the token was revoked, so the token works until the restore has read the backup to its end.
 
-**Cost.** Such tokens must be issued again.
+**Tests.** `RestoreOfAccessRulesTest.aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore`. The three cases of `aRevokedInitialAdminIsRefusedBeforeTheRestore` failed without the second fix.
+
+**Cost.** Such tokens must be issued again. Until a cluster first owns the bucket, admin requests with an initial token need the store: up to two LISTs and one GET a second on each node.

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,10 +33,24 @@ abstract class RestoreCommand extends ClientCommand {
   @Option(names = "--json", description = "Print a JSON object on each line.")
   boolean json;
 
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "Authenticate with a node's settings file. Needed if the old cluster revoked initial-admin.")
+  @Nullable Path settingsFile;
+
   private final Multiset<Difference.Kind> counts = EnumMultiset.create(Difference.Kind.class);
 
   abstract void fillIndex(BackupConnection connection, Consumer<Difference> report)
       throws IOException;
+
+  @Override
+  final ListGuardClient createClient() throws IOException {
+    return settingsFile == null
+        ? super.createClient()
+        : TokenCommand.createNodeClient(settingsFile);
+  }
 
   @Override
   final void run(ListGuardClient client, Output output) throws IOException {

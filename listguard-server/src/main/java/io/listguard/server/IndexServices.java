@@ -29,6 +29,7 @@ import io.listguard.server.rpc.BucketValidator;
 import io.listguard.server.rpc.EnvelopeHandler;
 import io.listguard.server.rpc.GatewayService;
 import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -83,7 +84,10 @@ public final class IndexServices implements AutoCloseable {
             settings,
             incarnation,
             settings.get(NodeSettings.LAG_BOUND),
-            settings.get(NodeSettings.LONGEST_REQUEST));
+            settings.get(NodeSettings.LONGEST_REQUEST),
+            settings.getTexts(List.of(NodeSettings.SECRET)).isEmpty()
+                ? ""
+                : new TokenSigner(settings.get(NodeSettings.SECRET)).getFingerprint());
     var listener =
         new ReconcilerListener(
             scheduler, transactions.getIndex(), retryingStore, reconcilerConfig, metrics);

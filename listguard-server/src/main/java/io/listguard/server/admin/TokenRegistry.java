@@ -1,5 +1,6 @@
 package io.listguard.server.admin;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -24,7 +25,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,7 @@ public final class TokenRegistry {
   private final Index index;
   private final TokenSigner signer;
   private final RevocationObjects revocations;
+  private final Supplier<CompletableFuture<List<String>>> unimportedRevocations;
   private volatile @Nullable ImmutableSet<String> revokedIds;
 
   // Concurrent reads can leave an older list here, so a token that it lacks causes another read.
@@ -60,6 +64,9 @@ public final class TokenRegistry {
     this.index = index;
     this.signer = signer;
     this.revocations = revocations;
+    unimportedRevocations =
+        Suppliers.memoizeWithExpiration(
+            () -> revocations.listUnimportedIds(signer.getFingerprint()), 1, TimeUnit.SECONDS);
   }
 
   boolean isLoaded() {
@@ -84,6 +91,27 @@ public final class TokenRegistry {
                 throw new RequestException(
                     ErrorCode.UNAUTHENTICATED,
                     "Token '%s' is not in this cluster's token list. A restore keeps only the tokens of its backup"
+                        .formatted(principal.getName()));
+              }
+            });
+  }
+
+  /**
+   * Fails with {@code UNAUTHENTICATED} if an earlier owner of the bucket has revoked the token. An
+   * empty index lists the initial tokens until a restore imports those revocations.
+   */
+  CompletableFuture<Void> verifyInitialToken(Principal principal) {
+    if (findActive(INITIAL_TOKENS.toBuilder(), principal.getTokenId()) < 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return unimportedRevocations
+        .get()
+        .thenAccept(
+            ids -> {
+              if (ids.contains(principal.getTokenId())) {
+                throw new RequestException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "Token '%s' was revoked by an earlier cluster of this bucket. Give `restore` or `recover` --config with a node's settings file"
                         .formatted(principal.getName()));
               }
             });

@@ -106,7 +106,8 @@ public final class BackupService {
       case READ_PAGE -> readPage(request.getReadPage()).thenApply(response::setPage);
       case BEGIN_RESTORE ->
           reconciler
-              .beginRestore(request.getBeginRestore(), request.getBackupIncarnation())
+              .beginRestore(
+                  request.getBeginRestore(), request.getBackupIncarnation(), request.getAttemptId())
               .thenApply(response::setTakeover);
       case RESTORE_TOKENS ->
           reconciler
@@ -117,11 +118,14 @@ public final class BackupService {
           reconciler
               .requireUnfinishedRestore()
               .thenCompose(
-                  unused -> protectedPaths.restorePaths(request.getRestoreProtectedPaths()))
+                  unused ->
+                      protectedPaths.restorePaths(request.getRestoreProtectedPaths(), precondition))
               .thenApply(unused -> response);
       case ERASE_PAGE -> reconciler.erasePage(precondition).thenApply(response::setErased);
       case WRITE_PAGE ->
-          reconciler.writePage(request.getWritePage()).thenApply(response::setDirectoryId);
+          reconciler
+              .writePage(request.getWritePage(), precondition)
+              .thenApply(response::setDirectoryId);
       case RESTORE_ROWS ->
           reconciler
               .writeRows(request.getRestoreRows(), precondition)
@@ -130,8 +134,9 @@ public final class BackupService {
           reconciler
               .finishRestore(
                   () ->
-                      importProtections()
-                          .thenCompose(unused -> tokens.importTokens(request.getFinalTokens())))
+                      importProtections(precondition)
+                          .thenCompose(unused -> tokens.importTokens(request.getFinalTokens())),
+                  precondition)
               .thenApply(unused -> response);
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
@@ -139,7 +144,7 @@ public final class BackupService {
   }
 
   /** Either source can be the later, so the stricter protection of a path comes last and wins. */
-  private CompletableFuture<Void> importProtections() {
+  private CompletableFuture<Void> importProtections(Consumer<Transaction> precondition) {
     return reconciler
         .readInheritedProtections()
         .thenCombine(
@@ -153,7 +158,7 @@ public final class BackupService {
                 paths.isEmpty()
                     ? completedFuture(null)
                     : protectedPaths.restorePaths(
-                        ProtectedPathList.newBuilder().addAllPaths(paths).build()));
+                        ProtectedPathList.newBuilder().addAllPaths(paths).build(), precondition));
   }
 
   private CompletableFuture<BackupHeader> createHeader() {

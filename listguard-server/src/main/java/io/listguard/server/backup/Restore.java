@@ -277,6 +277,7 @@ public final class Restore {
       connection.sendRequest(
           BackupRequest.newBuilder().setRestoreProtectedPaths(header.getProtectedPaths()));
     }
+    connection.advancePhase();
     connection.sendRequest(
         BackupRequest.newBuilder().setFinishRestore(true).setFinalTokens(header.getTokens()));
   }

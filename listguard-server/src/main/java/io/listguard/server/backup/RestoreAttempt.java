@@ -4,6 +4,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +14,7 @@ import java.util.function.Function;
 /** A connection whose requests name their phase, and the attempt of the received takeover. */
 final class RestoreAttempt implements BackupConnection {
   private final BackupConnection connection;
+  private final long attemptId = new SecureRandom().nextLong();
   private volatile long attemptTimestamp;
   private final AtomicInteger phase = new AtomicInteger();
 
@@ -28,7 +30,11 @@ final class RestoreAttempt implements BackupConnection {
   @Override
   public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
     BackupResponse response =
-        connection.sendRequest(request.setAttemptTimestamp(attemptTimestamp).setPhase(phase.get()));
+        connection.sendRequest(
+            request
+                .setAttemptId(attemptId)
+                .setAttemptTimestamp(attemptTimestamp)
+                .setPhase(phase.get()));
     if (response.hasTakeover()) {
       attemptTimestamp = response.getTakeover().getAttemptTimestamp();
     }

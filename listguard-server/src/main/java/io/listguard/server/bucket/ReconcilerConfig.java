@@ -34,7 +34,8 @@ public record ReconcilerConfig(
     long maxSingleCopyBytes,
     boolean assumesNoKmsContext,
     List<NamespacePath> exclusivePaths,
-    String bucketLocation) {
+    String bucketLocation,
+    String secretFingerprint) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
   private static final Duration MIN_REQUEST_WINDOW = Duration.ofSeconds(3);
   private static final Duration MIN_SCAN_INTERVAL = Duration.ofMillis(250);
@@ -148,7 +149,11 @@ public record ReconcilerConfig(
           EXCLUSIVE_PATHS);
 
   public static ReconcilerConfig from(
-      Settings settings, long incarnation, Duration lagBound, Duration longestRequest) {
+      Settings settings,
+      long incarnation,
+      Duration lagBound,
+      Duration longestRequest,
+      String secretFingerprint) {
     Function<Setting<Integer>, Duration> scale =
         percent -> lagBound.multipliedBy(settings.get(percent)).dividedBy(100);
     return new ReconcilerConfig(
@@ -171,7 +176,8 @@ public record ReconcilerConfig(
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),
         settings.get(ASSUME_NO_KMS_CONTEXT),
         settings.get(EXCLUSIVE_PATHS),
-        new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString());
+        new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString(),
+        secretFingerprint);
   }
 
   private static NamespacePath parsePath(String text) {

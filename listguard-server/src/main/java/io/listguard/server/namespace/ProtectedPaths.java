@@ -97,11 +97,12 @@ public final class ProtectedPaths {
   }
 
   /** Adds the protections of a backup, whether or not their directories exist. */
-  public CompletableFuture<Void> restorePaths(ProtectedPathList backup) {
+  public CompletableFuture<Void> restorePaths(
+      ProtectedPathList backup, Consumer<Transaction> precondition) {
+    Transaction transaction = index.beginTransaction();
+    precondition.accept(transaction);
     return updateRow(
-        index.beginTransaction(),
-        /* changeToken= */ 0,
-        paths -> paths.putAll(indexByPrefix(backup)));
+        transaction, /* changeToken= */ 0, paths -> paths.putAll(indexByPrefix(backup)));
   }
 
   /** Returns the protected paths at and under {@code root}. */

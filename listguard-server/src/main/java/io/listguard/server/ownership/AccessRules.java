@@ -3,6 +3,7 @@ package io.listguard.server.ownership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.OwnershipTerms;
@@ -29,14 +30,15 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
   /**
    * Returns {@code required} with the current rules.
    *
-   * @param required has the revocations of the ownership object's version in {@code listing}
+   * @param recorded the revocations of the ownership object's version in {@code listing}
    */
-  CompletableFuture<OwnershipTerms> updateTerms(OwnershipTerms required, Listing listing) {
-    return listRevocations(required)
+  CompletableFuture<OwnershipTerms> updateTerms(
+      OwnershipTerms required, List<String> recorded, Listing listing) {
+    return readRow(Table.TOKENS)
+        .thenApply(row -> Rows.parse(TokenList.parser(), row.orElse(null)).getRevokedIdsList())
+        .thenCompose(ids -> collectRevocations(ids, required, recorded, listing))
         .thenCompose(
-            listed -> deleteRecorded(listed, required, listing).thenApply(unused -> listed))
-        .thenCompose(
-            listed ->
+            revocations ->
                 readRow(Table.PROTECTED_PATHS)
                     .thenApply(row -> Rows.parse(ProtectedPathList.parser(), row.orElse(null)))
                     .thenApply(
@@ -45,22 +47,27 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
                                 .clearRevocations()
                                 .addAllRevocations(
                                     OwnershipObjects.getUnion(
-                                        required.getRevocationsList(), listed))
+                                        required.getRevocationsList(), revocations))
                                 .clearProtectedPaths()
                                 .addAllProtectedPaths(protections.getPathsList())
                                 .build()));
   }
 
-  /** Only this cluster's revocations and its predecessors' can have objects. */
-  private CompletableFuture<List<String>> listRevocations(OwnershipTerms terms) {
-    return readRow(Table.TOKENS)
+  /** A revocation of the index has no object if an earlier release made it, or it was recorded. */
+  private CompletableFuture<List<String>> collectRevocations(
+      List<String> revokedIds, OwnershipTerms required, List<String> recorded, Listing listing) {
+    // Only this cluster's revocations and its predecessors' can have objects.
+    if (revokedIds.isEmpty() && required.getPredecessorsCount() == 0) {
+      return completedFuture(List.of());
+    }
+    List<String> indexed =
+        Lists.transform(
+            revokedIds, id -> RevocationObjects.formatRevocation(config.secretFingerprint(), id));
+    return RevocationObjects.listRevocations(objects.probe())
         .thenCompose(
-            row ->
-                terms.getPredecessorsCount() == 0
-                        && Rows.parse(TokenList.parser(), row.orElse(null)).getRevokedIdsCount()
-                            == 0
-                    ? completedFuture(List.of())
-                    : RevocationObjects.listRevocations(objects.probe()));
+            listed ->
+                deleteRecorded(listed, recorded, listing)
+                    .thenApply(unused -> OwnershipObjects.getUnion(listed, indexed)));
   }
 
   /**
@@ -68,7 +75,7 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
    * own object, or another version, within three request windows, which {@code listing} would show.
    */
   private CompletableFuture<Void> deleteRecorded(
-      List<String> listed, OwnershipTerms recorded, Listing listing) {
+      List<String> listed, List<String> recorded, Listing listing) {
     Duration minAge =
         config
             .lagBound()
@@ -76,10 +83,11 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
             .multipliedBy(2)
             .plus(config.getRequestWindow().multipliedBy(3));
     if (!listing.others().isEmpty()
-        || listing.own().orElseThrow().lastModified().plus(minAge).isAfter(listing.startTime())) {
+        || listing.own().isEmpty()
+        || listing.own().get().lastModified().plus(minAge).isAfter(listing.startTime())) {
       return completedFuture(null);
     }
-    var revocations = ImmutableSet.copyOf(recorded.getRevocationsList());
+    var revocations = ImmutableSet.copyOf(recorded);
     return Futures.runAll(
         listed.stream().filter(revocations::contains).toList(),
         revocation -> objects.store().deleteObject(RevocationObjects.PREFIX + revocation, null));

@@ -397,8 +397,7 @@ public final class BucketOwnership {
     if (known == null || !known.etag().equals(listing.own().orElseThrow().etag())) {
       return completedFuture(null);
     }
-    return new AccessRules(config, index, objects)
-        .updateTerms(getRequiredTerms(known), listing)
+    return readRequiredTerms(known, listing)
         .thenCompose(
             required ->
                 known.terms().equals(Optional.of(required))
@@ -414,6 +413,49 @@ public final class BucketOwnership {
                 Optional.ofNullable(rows.get(INTENT))
                     .map(row -> row.parse(OwnershipTerms.parser()))
                     .orElse(OwnershipTerms.getDefaultInstance()));
+  }
+
+  /** The object may have been deleted or emptied, so the index supplies what it can. */
+  private CompletableFuture<OwnershipTerms> readRequiredTerms(
+      @Nullable SettledTerms known, Listing listing) {
+    OwnershipTerms required = getRequiredTerms(known);
+    return readInheritedTerms()
+        .thenApply(
+            inherited ->
+                OwnershipTerms.newBuilder()
+                    .addAllPredecessors(inherited.getPredecessorsList())
+                    .addAllRevocations(inherited.getRevocationsList())
+                    .build())
+        .thenCompose(
+            inherited ->
+                new AccessRules(config, index, objects)
+                    .updateTerms(
+                        OwnershipObjects.mergeTerms(required, inherited),
+                        required.getRevocationsList(),
+                        listing));
+  }
+
+  /** Returns whether this cluster has ever been verified to be the bucket's only owner. */
+  CompletableFuture<Boolean> hasBeenConfirmed() {
+    return confirmed
+        ? completedFuture(true)
+        : readRows().thenApply(rows -> rows.containsKey(confirmation));
+  }
+
+  /** Returns the revocations of the owners that this cluster has replaced, or would replace. */
+  CompletableFuture<List<String>> readInheritedRevocations() {
+    return readRows()
+        .thenCompose(
+            rows ->
+                rows.containsKey(INTENT)
+                    ? completedFuture(List.of())
+                    : objects.readOtherRevocations())
+        // A takeover records the terms of an object before it deletes that object.
+        .thenCompose(
+            listed ->
+                readInheritedTerms()
+                    .thenApply(
+                        terms -> OwnershipObjects.getUnion(listed, terms.getRevocationsList())));
   }
 
   private OwnershipTerms getRequiredTerms(@Nullable SettledTerms known) {
@@ -435,7 +477,9 @@ public final class BucketOwnership {
               }
               LOG.warn("{}", describeMissingObject());
               lastWithoutOwner = first;
-              return objects.putOwnObject(getRequiredTerms(settledTerms), second).thenRun(() -> {});
+              return readRequiredTerms(settledTerms, second)
+                  .thenCompose(terms -> objects.putOwnObject(terms, second))
+                  .thenRun(() -> {});
             });
   }
 

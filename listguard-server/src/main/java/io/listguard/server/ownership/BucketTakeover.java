@@ -17,13 +17,16 @@ import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.ownership.OwnershipObjects.Listing;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the bucket's owner for a restore.
@@ -40,72 +43,97 @@ public record BucketTakeover(
   private static final RowAddress ATTEMPT =
       new RowAddress(RESTORE.partition(), Table.RESTORE.newKey().add("attempt").build());
 
-  /** Starts or resumes the restore of {@code backupId} into an index that has never served. */
-  public CompletableFuture<Takeover> beginRestore(String backupId, long backupIncarnation) {
+  /**
+   * Starts or resumes the restore of {@code backupId} into an index that has never served. See
+   * {@code BackupRequest.attempt_id}.
+   */
+  public CompletableFuture<Takeover> beginRestore(
+      String backupId, long backupIncarnation, long attemptId) {
+    return index
+        .takeTimestamp()
+        .thenCompose(now -> index.getRow(ATTEMPT.partition(), ATTEMPT.key(), now))
+        .thenCompose(
+            row -> {
+              Takeover last = Rows.parse(Takeover.parser(), row.orElse(null));
+              List<Long> ids = last.getAttemptIdsList();
+              if (attemptId != 0 && ids.contains(attemptId)) {
+                requireCurrentAttempt(ids.indexOf(attemptId) == ids.size() - 1);
+                return CompletableFuture.completedFuture(last);
+              }
+              return takeOverBucket(ByteString.copyFromUtf8(backupId), backupIncarnation)
+                  .thenApply(
+                      takeover ->
+                          takeover.toBuilder().addAllAttemptIds(ids).addAttemptIds(attemptId))
+                  .thenCompose(takeover -> recordAttempt(row.orElse(null), takeover));
+            });
+  }
+
+  private CompletableFuture<Takeover> takeOverBucket(ByteString backupId, long backupIncarnation) {
     return objects
         .listObjects()
         .thenCompose(
             listing ->
                 ownership
                     .readRows()
-                    .thenCompose(
-                        rows ->
-                            recordRestore(
-                                listing,
-                                rows,
-                                ByteString.copyFromUtf8(backupId),
-                                backupIncarnation))
-                    .thenCompose(terms -> replaceOwners(listing, terms)))
-        .thenCompose(this::recordAttempt);
+                    .thenCompose(rows -> recordRestore(listing, rows, backupId, backupIncarnation))
+                    .thenCompose(terms -> replaceOwners(listing, terms)));
   }
 
-  private CompletableFuture<Takeover> recordAttempt(Takeover takeover) {
+  private CompletableFuture<Takeover> recordAttempt(
+      @Nullable ByteString previous, Takeover.Builder takeover) {
     return index
         .takeTimestamp()
-        .thenCompose(
-            now -> {
-              Takeover attempt = takeover.toBuilder().setAttemptTimestamp(now).build();
-              Transaction transaction = index.beginTransaction();
-              ATTEMPT.put(transaction, attempt);
-              return transaction.commit().thenApply(unused -> attempt);
-            });
+        .thenCompose(now -> replaceAttempt(previous, takeover.setAttemptTimestamp(now).build()));
+  }
+
+  private CompletableFuture<Takeover> replaceAttempt(
+      @Nullable ByteString previous, Takeover attempt) {
+    Transaction transaction = index.beginTransaction();
+    transaction.requireRow(ATTEMPT.partition(), ATTEMPT.key(), previous);
+    ATTEMPT.put(transaction, attempt);
+    transaction.recordInvalidation(DirectoryIds.RESTORE_PHASE);
+    return transaction.commit().thenApply(unused -> attempt);
+  }
+
+  private static void requireCurrentAttempt(boolean isCurrent) {
+    if (!isCurrent) {
+      throw new RequestException(
+          ErrorCode.PRECONDITION_FAILED, "Another command has resumed this restore");
+    }
   }
 
   /**
-   * Fails if a later attempt or phase has begun. Returns the precondition that none has, for a
-   * transaction that would undo their writes.
+   * Fails if a later attempt or phase has begun. Returns the precondition that none begins, and
+   * that the restore does not finish, from now on. Every transaction of the request needs it,
+   * because the node can pause after this check. A condition on the row would lock it, and so
+   * serialize the writes.
    */
   public CompletableFuture<Consumer<Transaction>> enterPhase(long attemptTimestamp, int phase) {
+    return index.takeTimestamp().thenCompose(now -> enterPhase(attemptTimestamp, phase, now));
+  }
+
+  private CompletableFuture<Consumer<Transaction>> enterPhase(
+      long attemptTimestamp, int phase, long now) {
+    CompletableFuture<Consumer<Transaction>> precondition =
+        CompletableFuture.completedFuture(
+            transaction -> transaction.requireUnmoved(List.of(DirectoryIds.RESTORE_PHASE), now));
     if (attemptTimestamp == 0) {
-      return CompletableFuture.completedFuture(transaction -> {});
+      return precondition;
     }
     return index
-        .takeTimestamp()
-        .thenCompose(now -> index.getRow(ATTEMPT.partition(), ATTEMPT.key(), now))
+        .getRow(ATTEMPT.partition(), ATTEMPT.key(), now)
         .thenCompose(
             row -> {
               Takeover attempt = Rows.parse(Takeover.parser(), row.orElse(null));
-              if (attempt.getAttemptTimestamp() != attemptTimestamp) {
-                throw new RequestException(
-                    ErrorCode.PRECONDITION_FAILED, "Another command has resumed this restore");
-              }
+              requireCurrentAttempt(attempt.getAttemptTimestamp() == attemptTimestamp);
               if (attempt.getPhase() > phase) {
                 throw new RequestException(
                     ErrorCode.PRECONDITION_FAILED, "The restore has left phase " + phase);
               }
-              Consumer<Transaction> precondition =
-                  transaction ->
-                      transaction.requireRow(ATTEMPT.partition(), ATTEMPT.key(), row.orElse(null));
-              if (attempt.getPhase() == phase) {
-                return CompletableFuture.completedFuture(precondition);
-              }
-
-              Transaction transaction = index.beginTransaction();
-              precondition.accept(transaction);
-              ATTEMPT.put(transaction, attempt.toBuilder().setPhase(phase).build());
-              return transaction
-                  .commit()
-                  .thenCompose(unused -> enterPhase(attemptTimestamp, phase));
+              return attempt.getPhase() == phase
+                  ? precondition
+                  : replaceAttempt(row.orElse(null), attempt.toBuilder().setPhase(phase).build())
+                      .thenCompose(unused -> enterPhase(attemptTimestamp, phase));
             });
   }
 
@@ -213,18 +241,21 @@ public record BucketTakeover(
    * Runs {@code lastStep} unless the restore has finished. The cluster then acquires the ownership
    * as a new one does.
    */
-  public CompletableFuture<Void> finishRestore(Supplier<CompletableFuture<?>> lastStep) {
+  public CompletableFuture<Void> finishRestore(
+      Supplier<CompletableFuture<?>> lastStep, Consumer<Transaction> precondition) {
     return ownership
         .readRows()
         .thenCompose(
             rows ->
                 rows.containsKey(RESTORE)
-                    ? lastStep.get().thenCompose(unused -> deleteRestoreRow())
+                    ? lastStep.get().thenCompose(unused -> deleteRestoreRow(precondition))
                     : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Void> deleteRestoreRow() {
+  private CompletableFuture<Void> deleteRestoreRow(Consumer<Transaction> precondition) {
     Transaction transaction = index.beginTransaction();
+    precondition.accept(transaction);
+    transaction.recordInvalidation(DirectoryIds.RESTORE_PHASE);
     RESTORE.delete(transaction);
     return transaction.commit().thenRun(() -> {});
   }

@@ -214,6 +214,17 @@ public record OwnershipObjects(
         failure -> completedFuture(false));
   }
 
+  CompletableFuture<List<String>> readOtherRevocations() {
+    return listObjects()
+        .thenCompose(listing -> Futures.mapAll(listing.others(), this::readTerms))
+        .thenApply(
+            found ->
+                found.stream()
+                    .flatMap(Optional::stream)
+                    .flatMap(terms -> terms.getRevocationsList().stream())
+                    .toList());
+  }
+
   CompletableFuture<Boolean> hasStagingObject() {
     return probe.hasObject(StagingKeys.PREFIX);
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
@@ -38,14 +39,35 @@ public record RevocationObjects(ObjectStore store, StoreProbe probe, BucketOwner
   /** Returns the ids that have an object, or that an earlier owner has recorded in its terms. */
   public CompletableFuture<List<String>> listRevokedIds(String secretFingerprint) {
     String prefix = formatRevocation(secretFingerprint, "");
+    // An object is deleted only after the terms have its revocation, so they are read last.
     return listRevocations(probe)
-        .thenCombine(
-            ownership.readInheritedTerms(),
-            (listed, terms) ->
-                OwnershipObjects.getUnion(listed, terms.getRevocationsList()).stream()
+        .thenCompose(
+            listed ->
+                ownership
+                    .readInheritedRevocations()
+                    .thenApply(inherited -> OwnershipObjects.getUnion(listed, inherited)))
+        .thenApply(
+            revocations ->
+                revocations.stream()
                     .filter(revocation -> revocation.startsWith(prefix))
                     .map(revocation -> revocation.substring(prefix.length()))
                     .toList());
+  }
+
+  /** As {@link #listRevokedIds}, but empty once the cluster has owned the bucket. */
+  public CompletableFuture<List<String>> listUnimportedIds(String secretFingerprint) {
+    return Futures.recover(
+        ownership
+            .hasBeenConfirmed()
+            .thenCompose(
+                confirmed ->
+                    confirmed ? completedFuture(List.of()) : listRevokedIds(secretFingerprint)),
+        ObjectStoreException.class,
+        failure -> {
+          throw new RequestException(
+              ErrorCode.STORE_UNAVAILABLE,
+              "Cannot read the bucket's revocations: " + failure.getMessage());
+        });
   }
 
   /** Returns the keys without {@link #PREFIX}. */
@@ -61,7 +83,7 @@ public record RevocationObjects(ObjectStore store, StoreProbe probe, BucketOwner
         .thenApply(unused -> revocations);
   }
 
-  private static String formatRevocation(String secretFingerprint, String tokenId) {
+  static String formatRevocation(String secretFingerprint, String tokenId) {
     return secretFingerprint + "/" + tokenId;
   }
 }

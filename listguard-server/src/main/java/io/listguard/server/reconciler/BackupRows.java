@@ -277,7 +277,8 @@ public final class BackupRows {
    * since no claim of this cluster will. An object that exists may have been left to a merged
    * directory.
    */
-  CompletableFuture<Void> retainDeleted(List<String> ownedKeys, long cutoffSecond) {
+  CompletableFuture<Void> retainDeleted(
+      List<String> ownedKeys, long cutoffSecond, Consumer<Transaction> precondition) {
     return rowFinder
         .findRows(ownedKeys, rowKeys::locateOwnershipRow)
         .thenCompose(
@@ -286,7 +287,9 @@ public final class BackupRows {
                     ownedKeys.stream().filter(key -> !restored.containsKey(key)).toList(),
                     key -> probe.findHead(key).thenApply(Optional::isEmpty)))
         .thenCompose(
-            deleted -> retainedTombstones.retainObjects(Maps.toMap(deleted, key -> cutoffSecond)));
+            deleted ->
+                retainedTombstones.retainObjects(
+                    Maps.toMap(deleted, key -> cutoffSecond), precondition));
   }
 
   private static void addRow(RowPage.Builder page, StoredRow row) {

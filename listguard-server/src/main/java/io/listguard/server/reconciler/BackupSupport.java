@@ -93,8 +93,9 @@ public final class BackupSupport {
         .thenApply(OwnershipTerms::getProtectedPathsList);
   }
 
-  public CompletableFuture<Takeover> beginRestore(String backupId, long backupIncarnation) {
-    return takeover.beginRestore(backupId, backupIncarnation);
+  public CompletableFuture<Takeover> beginRestore(
+      String backupId, long backupIncarnation, long attemptId) {
+    return takeover.beginRestore(backupId, backupIncarnation, attemptId);
   }
 
   public CompletableFuture<Consumer<Transaction>> enterPhase(long attemptTimestamp, int phase) {
@@ -111,8 +112,9 @@ public final class BackupSupport {
     return takeover.requireUnfinishedRestore();
   }
 
-  public CompletableFuture<Void> finishRestore(Supplier<CompletableFuture<?>> lastStep) {
-    return takeover.finishRestore(lastStep);
+  public CompletableFuture<Void> finishRestore(
+      Supplier<CompletableFuture<?>> lastStep, Consumer<Transaction> precondition) {
+    return takeover.finishRestore(lastStep, precondition);
   }
 
   public CompletableFuture<Void> writeRows(RestoredRows rows, Consumer<Transaction> precondition) {
@@ -128,13 +130,16 @@ public final class BackupSupport {
         .thenCompose(
             unused ->
                 getRows()
-                    .retainDeleted(rows.getPage().getOwnedKeysList(), rows.getCutoffEpochSecond()));
+                    .retainDeleted(
+                        rows.getPage().getOwnedKeysList(),
+                        rows.getCutoffEpochSecond(),
+                        precondition));
   }
 
   /**
    * Writes the slots that no earlier attempt wrote, and returns the id of the subdirectory or 0.
    */
-  public CompletableFuture<Long> writePage(RestoredPage page) {
+  public CompletableFuture<Long> writePage(RestoredPage page, Consumer<Transaction> precondition) {
     List<String> names = Lists.transform(page.getSlotsList(), BackupSlot::getName);
     long directoryCount =
         page.getSlotsList().stream().filter(slot -> slot.getEntry().hasDirectory()).count();
@@ -150,12 +155,17 @@ public final class BackupSupport {
             read ->
                 index
                     .allocateNumbers((int) directoryCount)
-                    .thenComposeAsync(number -> commitPage(page, read, number), scheduler));
+                    .thenComposeAsync(
+                        number -> commitPage(page, read, number, precondition), scheduler));
   }
 
   private CompletableFuture<Long> commitPage(
-      RestoredPage page, DirectoryRead current, long directoryNumber) {
+      RestoredPage page,
+      DirectoryRead current,
+      long directoryNumber,
+      Consumer<Transaction> precondition) {
     Transaction transaction = index.beginTransaction();
+    precondition.accept(transaction);
     Map<String, BackupSlot> slots = Maps.uniqueIndex(page.getSlotsList(), BackupSlot::getName);
     long subdirectoryId = 0;
     for (NamedSlot existing : current.slots()) {

@@ -29,6 +29,7 @@ import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.ownership.BucketOwnership;
+import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
@@ -115,7 +116,14 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
   }
 
   private void recordSettings(Settings newSettings) {
-    configs.put(incarnation, ReconcilerConfig.from(newSettings, incarnation, LAG, LONGEST_REQUEST));
+    configs.put(
+        incarnation,
+        ReconcilerConfig.from(
+            newSettings,
+            incarnation,
+            LAG,
+            LONGEST_REQUEST,
+            new TokenSigner("secret").getFingerprint()));
   }
 
   void killCluster() {

@@ -1,6 +1,7 @@
 package io.listguard.server.reconciler;
 
 import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,18 +11,23 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.admin.AccessControl;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Restore;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.rpc.OwnershipCheck;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
-import io.listguard.testing.KnownIssue;
+import io.listguard.server.testing.SimulatedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens and protections across a restore. */
@@ -158,11 +165,59 @@ class RestoreOfAccessRulesTest {
   }
 
   @Test
-  @KnownIssue(id = "K30", failure = "the revoked token's request")
-  void aRevokedInitialAdminIsRefusedBeforeTheRestore() {
+  void aRecoveryKeepsARevocationThatOnlyTheIndexHad() throws IOException {
+    var tokens =
+        TokenList.newBuilder().addActive(TokenSigner.INITIAL_ADMIN).addRevokedIds("gateway");
+    fixture.awaitCall(
+        node -> {
+          Transaction transaction = node.namespace().getIndex().beginTransaction();
+          transaction.putRow(0, Table.TOKENS.newKey().build(), tokens.build().toByteString());
+          return transaction.commit();
+        });
+    fixture.world.runFor(IDLE_DURATION);
+    replaceCluster(2);
+    Restore.recoverFromBucket(connection, difference -> {});
+
+    assertThat(readRevokedIds()).containsExactly("gateway");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnershipObjectThatIsLostDuringARestartGetsItsTermsBack(boolean emptied)
+      throws IOException {
+    revokeGatewayToken();
+    replaceCluster(2);
+    Restore.recoverFromBucket(connection, difference -> {});
+    fixture.world.runFor(IDLE_DURATION);
+    fixture.killCluster();
+    String key = OwnershipObjects.formatKey(2);
+    if (emptied) {
+      fixture.bucket.putObject(key, "");
+    } else {
+      fixture.bucket.deleteObject(key);
+    }
+    fixture.world.runFor(LAG.multipliedBy(2));
+    SimulatedCluster.NODE_IDS.forEach(fixture.cluster::restartNode);
+    fixture.world.runFor(IDLE_DURATION);
+
+    OwnershipTerms terms =
+        OwnershipObjects.parseTerms(requireNonNull(fixture.bucket.getContents().get(key)))
+            .orElseThrow();
+    assertThat(terms.getPredecessorsList()).containsExactly(ReconcilerFixture.INCARNATION);
+    assertThat(terms.getRevocationsList()).singleElement().asString().endsWith("/gateway");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "15, false", "15, true"})
+  void aRevokedInitialAdminIsRefusedBeforeTheRestore(int lagCount, boolean restoreHasBegun)
+      throws IOException {
     createAdminToken("a".repeat(16));
     revokeInitialAdmin();
+    fixture.world.runFor(LAG.multipliedBy(lagCount));
     replaceCluster(2);
+    if (restoreHasBegun) {
+      connection.sendRequest(BackupRequest.newBuilder().setBeginRestore("backup"));
+    }
     fixture.world.runFor(IDLE_DURATION);
 
     assertThat(

@@ -1,8 +1,10 @@
 package io.listguard.server.reconciler;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
@@ -17,6 +19,9 @@ import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.ProtectedPathList;
+import io.listguard.protocol.wire.RestoredPage;
+import io.listguard.protocol.wire.RestoredRows;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.backup.BackupWriter;
@@ -25,6 +30,7 @@ import io.listguard.server.backup.Restore;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.ownership.BucketOwnership;
@@ -40,6 +46,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -423,6 +430,100 @@ class RestoreTest extends RandomWorkloadTestBase {
     restoreBackup(file);
 
     assertThat(readNamespace()).containsEntry("d/staged", "staged");
+  }
+
+  /** No caller waits for the result of such a copy. */
+  private void sendLateCopy(BackupRequest request) {
+    var unused = catchThrowable(() -> connection.sendRequest(request.toBuilder()));
+  }
+
+  @Test
+  void aLateCopyOfTheBeginRequestDoesNotFailTheRunningAttempt() throws IOException {
+    createFiles();
+    Path file = writeBackup("backup");
+    replaceCluster();
+    List<BackupRequest> requests = new ArrayList<>();
+    connection.beforeRequest = requests::add;
+    connection.remainingRequestCount = 1;
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
+    connection.remainingRequestCount = Integer.MAX_VALUE;
+    connection.beforeFinish =
+        () ->
+            List.copyOf(requests).stream()
+                .filter(BackupRequest::hasBeginRestore)
+                .forEach(this::sendLateCopy);
+
+    assertThatCode(() -> restoreBackup(file)).doesNotThrowAnyException();
+    assertThat(readNamespace()).containsKey("d/kept");
+  }
+
+  @Test
+  void aLateCopyOfTheFirstRowsDoesNotOverwriteThoseThatFollowPrunes() throws IOException {
+    createDirectoryAtReusedName();
+    fixture.renamePath("/landing", "/batch");
+    fixture.renamePath("/batch", "/landing");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    List<BackupRequest> requests = new ArrayList<>();
+    connection.beforeRequest = requests::add;
+    connection.beforeFinish =
+        () ->
+            List.copyOf(requests).stream()
+                .filter(sent -> sent.hasRestoreRows() && !sent.getRestoreRows().getFollowsPrunes())
+                .forEach(this::sendLateCopy);
+    restoreBackup(file);
+
+    assertThat(requests).anyMatch(sent -> sent.getRestoreRows().getFollowsPrunes());
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(10));
+    assertThat(readNamespace()).containsOnlyKeys("landing/", "landing/second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write_page", "restore_rows", "finish_restore"})
+  void aRequestThatIsPausedAfterItsCheckChangesNothingInALaterAttempt(String operation)
+      throws IOException {
+    createFiles();
+    replaceCluster();
+    BackupSupport support = fixture.cluster.getNode(0).services().reconciler().getBackupSupport();
+    var begin = BackupRequest.newBuilder().setBeginRestore("backup");
+    long attemptTimestamp = connection.sendRequest(begin).getTakeover().getAttemptTimestamp();
+    Consumer<Transaction> precondition =
+        fixture.world.await(support.enterPhase(attemptTimestamp, 0));
+    connection.sendRequest(begin);
+
+    var page = RestoredPage.newBuilder().setDirectoryId(DirectoryIds.ROOT);
+    page.addSlotsBuilder().setName("deleted").getEntryBuilder().getFileBuilder();
+    var rows = RestoredRows.newBuilder().setCutoffEpochSecond(1);
+    rows.getPageBuilder().addOwnedKeys("deleted");
+    CompletableFuture<?> result =
+        switch (operation) {
+          case "write_page" -> support.writePage(page.build(), precondition);
+          case "restore_rows" -> support.writeRows(rows.build(), precondition);
+          default -> support.finishRestore(() -> completedFuture(null), precondition);
+        };
+    assertThatThrownBy(() -> fixture.world.await(result))
+        .hasCauseInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aRequestThatIsPausedAfterItsCheckChangesNoProtectionAfterTheRestore() throws IOException {
+    createFiles();
+    replaceCluster();
+    ReconcilerFixture.Services node = fixture.cluster.getNode(0).services();
+    var begin = BackupRequest.newBuilder().setBeginRestore("backup");
+    long attemptTimestamp = connection.sendRequest(begin).getTakeover().getAttemptTimestamp();
+    Consumer<Transaction> precondition =
+        fixture.world.await(node.reconciler().getBackupSupport().enterPhase(attemptTimestamp, 0));
+    connection.sendRequest(BackupRequest.newBuilder().setFinishRestore(true));
+
+    var paths = ProtectedPathList.newBuilder();
+    paths.addPathsBuilder().setPath("/d").setAllowS3Deletes(true);
+    assertThatThrownBy(
+            () ->
+                fixture.world.await(
+                    node.namespace().getProtectedPaths().restorePaths(paths.build(), precondition)))
+        .hasCauseInstanceOf(ConflictException.class);
   }
 
   @Test
