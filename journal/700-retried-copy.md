@@ -1,6 +1,6 @@
 # A retried copy was refused after it had been applied
 
-ID: gateway 14. Found by: an independent tester (a model), as a lead.
+ID: clients-c 6. Found by: an independent tester (a model).
 
 - **Symptom.** The reply to a CopyObject was lost, and its source was deleted or overwritten before the SDK's retry. The retry answered 404 or 412, although the copy existed.
 - **Cause.** The retry token of entry 313 was checked only at the commit, and a copy reads its source first.

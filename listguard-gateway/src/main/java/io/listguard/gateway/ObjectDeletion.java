@@ -140,36 +140,43 @@ final class ObjectDeletion {
 
   /**
    * A concurrent request may have deleted the last child, and left the directory for its marker,
-   * after this request found that child. So the directory is tried once more.
+   * after this request found that child. So the attempt that deletes the marker tries the directory
+   * once more.
    */
   private CompletableFuture<Boolean> deleteMarker(NamespacePath path, RequestGuard guard) {
-    return deleteKey(path.toKey() + "/", guard)
-        .thenCompose(
-            deleted ->
-                deleted
-                    ? GatewayErrors.isNotFound(
-                            client.deleteEmptiedDirectoryAsync(path.toString(), List.of()))
-                        .thenApply(unused -> true)
-                    : CompletableFuture.completedFuture(false));
-  }
-
-  /** Returns whether {@code key} existed. Only the delete of a file is sure to change an entry. */
-  private CompletableFuture<Boolean> deleteKey(String key, RequestGuard guard) {
+    String key = path.toKey() + "/";
     return guard.applyDelete(
         key,
         /* conditional= */ false,
         guarded ->
-            guarded
-                .deleteObjectAsync("/" + key)
+            deleteKey(key, guarded)
                 .thenCompose(
                     deleted ->
-                        deleted && !key.endsWith("/")
-                            ? CompletableFuture.completedFuture(true)
-                            : client
-                                .getGatewayClient()
-                                .recordChange("/" + key, /* removed= */ true)
-                                .exceptionally(GatewayErrors::throwAfterEffect)
-                                .thenApply(unused -> deleted)));
+                        deleted
+                            ? GatewayErrors.ignore(
+                                    guard
+                                        .createFollowUpView(path)
+                                        .deleteEmptiedDirectoryAsync(path.toString(), List.of())
+                                        .thenApply(unused -> true),
+                                    ErrorCode.NOT_FOUND,
+                                    ErrorCode.CONCURRENT_CHANGE)
+                                .thenApply(unused -> true)
+                            : CompletableFuture.completedFuture(false)));
+  }
+
+  /** Returns whether {@code key} existed. Only the delete of a file is sure to change an entry. */
+  private CompletableFuture<Boolean> deleteKey(String key, ListGuardClient guarded) {
+    return guarded
+        .deleteObjectAsync("/" + key)
+        .thenCompose(
+            deleted ->
+                deleted && !key.endsWith("/")
+                    ? CompletableFuture.completedFuture(true)
+                    : client
+                        .getGatewayClient()
+                        .recordChange("/" + key, /* removed= */ true)
+                        .exceptionally(GatewayErrors::throwAfterEffect)
+                        .thenApply(unused -> deleted));
   }
 
   private CompletableFuture<Void> deleteTarget(Target target) {
@@ -178,7 +185,10 @@ final class ObjectDeletion {
     CompletableFuture<Boolean> isMissing =
         guard != null
             ? (target.mode() == DeleteMode.FILE
-                    ? deleteKey(path.toKey(), guard)
+                    ? guard.applyDelete(
+                        path.toKey(),
+                        /* conditional= */ false,
+                        guarded -> deleteKey(path.toKey(), guarded))
                     : deleteMarker(path, guard))
                 .thenApply(deleted -> !deleted)
             : GatewayErrors.isNotFound(

@@ -138,6 +138,15 @@ final class RequestGuard {
         unused -> true);
   }
 
+  /**
+   * Returns a client for a further step of an applied delete of {@code path}. Its mutations fail
+   * with {@code CONCURRENT_CHANGE} if {@code path} has been created again.
+   */
+  ListGuardClient createFollowUpView(NamespacePath path) {
+    var template = MutationGuard.newBuilder().setRemovedPath(path.toString()).build();
+    return client.createGuardedView(() -> createGuard(template, /* unconditional= */ false));
+  }
+
   /** As {@link #applyMutation}, for a rename. */
   CompletableFuture<Void> applyRename(
       NamespacePath source,

@@ -483,6 +483,18 @@ class GatewayRequestsIT {
     assertThat(readText("invocation/new/file")).isEqualTo("later");
   }
 
+  @Test
+  void retriedMarkerDeleteSparesANewDirectory() throws IOException {
+    var headers = Map.of("amz-sdk-invocation-id", "marker-delete-1");
+    putText("retried-marker/other", "");
+    putText("retried-marker/table/", "");
+    assertStatus(204, "DELETE", "retried-marker/table/", headers);
+    fixture.client().createDirectories("/retried-marker/table");
+
+    assertStatus(204, "DELETE", "retried-marker/table/", headers);
+    assertThat(listKeys("retried-marker/table/")).containsExactly("retried-marker/table/");
+  }
+
   @ParameterizedTest
   @CsvSource({"deleted", "overwritten"})
   void retriedCopySucceedsAfterItsSourceChanged(String change) {

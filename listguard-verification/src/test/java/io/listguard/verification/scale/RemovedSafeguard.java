@@ -17,9 +17,13 @@ public enum RemovedSafeguard {
   /** Renames and deletes leave no tombstone. */
   TOMBSTONES(new Patch("index.coordinator.Transaction", "putTombstone", "clearSlot($1); return;")),
 
-  /** A tombstone is pruned at once, without checking the claims or the store. */
+  /** A tombstone is pruned at once, without checking the claims or the store, and not retained. */
   PRUNE_VERIFICATION(
       new Patch("bucket.ReconcilerConfig", "getDeleteDuration", "return Duration.ZERO;"),
+      new Patch(
+          "bucket.rows.RetainedTombstones",
+          "findAll",
+          "return CompletableFuture.completedFuture(com.google.common.collect.ImmutableListMultimap.of());"),
       new Patch("bucket.read.StoreClock", "isSettled", "if ($1 >= 0) return true;"),
       new Patch(
           "bucket.rows.RowFinder",
