@@ -10,3 +10,4 @@ ID: gateway 1. Found by: an independent tester (a model).
 - **What remains.** A request that a proxy holds back whole, and then delivers on an open connection, is the same input as a new request from a client with a slow clock. Only a retry token (entry 313) tells them apart. A client that leaves silently within about 1 s is not covered.
 - **Test.** `GatewayRequestsIT.delayedRequestUndoesNoLaterCall`, `RequestGuardTest`, `MutationGuardTest`. The tester's script passes for 12 of 12 writers. What remains is `GatewayRequestsIT.requestThatAProxyDeliversLateUndoesNoRename`, which is expected to fail.
 - **Cost.** Two timestamp rounds and at least three more reads for each mutation; not timed. A delete of an absent key and a marker call write once more. Other concurrent calls on one key get 503: in the reviewer's run, 92 of 160 alternating puts and deletes of one marker by 16 threads failed after boto3's retries, and 28 in a later run. None failed before this fix (`GatewayRequestsIT.markerPutSucceedsBesideItsDelete`).
+  Three tests of Ceph's s3-tests, `test_atomic_dual_write_*`, passed before this fix and now fail. They expect the put that ends last to win, which is the input of an abandoned put whose body arrives late. Both orders are linearizable.
