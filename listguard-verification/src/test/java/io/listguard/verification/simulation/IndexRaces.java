@@ -40,6 +40,13 @@ record IndexRaces(RaceDriver driver) {
   /** Fixed by the disk format. */
   private static final int DEFERRED_PREPARE_CAPACITY = 8;
 
+  /**
+   * The directory of the races of deferred prepares. A rename in a directory from the store, such
+   * as the root, reads its destination before its reply. That resolves its prepare, and the
+   * resolution's append logs every deferred prepare.
+   */
+  private static final String PARENT = "/parent";
+
   /** A mutation's first attempt arrives after its retry was answered, and could apply. */
   void delayClientRequest() {
     String path = driver.paths.get(0);
@@ -76,23 +83,25 @@ record IndexRaces(RaceDriver driver) {
 
   /** A commit arrives after its transaction was aborted, and the record of that was deleted. */
   void delayCommit() {
-    Gate commit = suspendRenameBeforeCommit();
+    Gate commit = suspendRenameBeforeCommit("");
     driver.world.runFor(EXPIRY_TIME);
     commit.releaseMessages();
   }
 
   /** A split starts between a transaction's prepare and its commit. */
   void commitDuringSplit() {
-    Gate commit = suspendRenameBeforeCommit();
+    Gate commit = suspendRenameBeforeCommit("");
     driver.splitRoot();
     commit.releaseMessages();
   }
 
-  private Gate suspendRenameBeforeCommit() {
+  /** The {@code parent} is empty for the root. */
+  private Gate suspendRenameBeforeCommit(String parent) {
+    String source = parent + driver.paths.get(0);
     driver.assignLeaders(1, 1);
-    createResolvedDirectory(driver.paths.get(0));
+    createResolvedDirectory(source);
     return driver.suspendCalls(
-        COMMIT, new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+        COMMIT, new Call.Rename(source, parent + driver.paths.get(1), false));
   }
 
   /** Pairs of directories are renamed into each other, and all commits arrive together. */
@@ -164,7 +173,7 @@ record IndexRaces(RaceDriver driver) {
    */
   void crashWithUnloggedCommits() {
     Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY + (driver.takeVariantBit() ? 1 : 0));
-    Gate earlierCommit = suspendRenameBeforeCommit();
+    Gate earlierCommit = suspendRenameBeforeCommit(PARENT);
     writeInOnePartition();
     Gate resolutions = driver.suspendCalls(RESOLVE, renames);
     Gate earlierResolution = driver.gates.delayAll(RESOLVE::equals);
@@ -181,12 +190,13 @@ record IndexRaces(RaceDriver driver) {
    */
   void delayRegistration() {
     Call[] renames = prepareRenames(DEFERRED_PREPARE_CAPACITY);
+    String source = PARENT + driver.paths.get(0);
     driver.assignLeaders(CLIENT_NODE, 1);
-    createResolvedDirectory(driver.paths.get(0));
+    createResolvedDirectory(source);
     Gate resolutions = driver.gates.delayAll(OUTCOME_MESSAGES::contains);
-    driver.startCalls(new Call.Rename(driver.paths.get(0), driver.paths.get(1), false));
+    driver.startCalls(new Call.Rename(source, PARENT + driver.paths.get(1), false));
     driver.awaitCalls();
-    Gate read = driver.suspendCalls(READ_SHARD, new Call.Lookup(driver.paths.get(0)));
+    Gate read = driver.suspendCalls(READ_SHARD, new Call.Lookup(source));
     Gate registration = driver.gates.delayAll(REGISTER_TERM::equals);
     driver.movePartitions(1);
     driver.awaitMessages(registration);
@@ -209,19 +219,20 @@ record IndexRaces(RaceDriver driver) {
 
   /** The name is no prefix of another, whose lookup would wait for a delayed resolution. */
   private void writeInOnePartition() {
-    driver.runCalls(createOnePartitionWrite("/written"));
+    driver.runCalls(createOnePartitionWrite(PARENT + "/written"));
   }
 
   private static Call createOnePartitionWrite(String path) {
     return new Call.Put(path, new Content(0, 0), /* overwrite= */ false);
   }
 
-  /** Creates {@code count} directories in the root, and returns a rename of each. */
+  /** Creates {@link #PARENT} and {@code count} directories in it, and returns a rename of each. */
   private Call[] prepareRenames(int count) {
+    createResolvedDirectory(PARENT);
     List<Call> renames = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      driver.runCalls(new Call.CreateDirectory("/source" + i));
-      renames.add(new Call.Rename("/source" + i, "/destination" + i, false));
+      driver.runCalls(new Call.CreateDirectory(PARENT + "/source" + i));
+      renames.add(new Call.Rename(PARENT + "/source" + i, PARENT + "/destination" + i, false));
     }
     return renames.toArray(Call[]::new);
   }
