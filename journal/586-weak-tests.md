@@ -21,3 +21,5 @@ Each defect was planted in a copy of the source, and its test in `SettlingTest` 
   the store applies no key's DELETE twice, and retries are delayed. No defect was planted for it.
 - **The same test on real processes failed once,** with 4,037 requests against a bound of 4,000. It counted every DELETE of the shared store, also those of an earlier test's staging objects and of the delete's own fallback copies (entry 502).
   After the test that creates 300 files, one run had 5,151 requests for 3,542 keys, or 1.45 for each. The bound is still 1.6 for each key, and the keys are now counted in the store's request log.
+- **The bound of 4,000 is back,** restored by a model that wrote neither version. A ratio over all deleted keys let every deleted staging object add to the allowance.
+  The simulated store now counts requests by top-level prefix, and the test allows 4,000 for its own prefix, with every DeleteObjects request included. The ratio over all keys stays as a second assertion.

@@ -10,16 +10,20 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Counts the requests of one process, and applies latency, throttling and request faults. */
 final class FaultInjector {
+  /** The {@code topLevelPrefix} ends at the key's first slash, and is empty without one. */
+  private record CounterKey(S3Operation operation, String topLevelPrefix) {}
+
   private final Scheduler scheduler;
   private final Function<Duration, CompletableFuture<Void>> sleep;
-  private final Map<S3Operation, LongAdder> requestCounts = new ConcurrentSkipListMap<>();
+  private final Map<CounterKey, LongAdder> requestCounts = new ConcurrentHashMap<>();
   private final Map<String, Integer> prefixCounts = new HashMap<>();
   private long prefixCountSecond;
   private volatile Behavior behavior;
@@ -45,15 +49,21 @@ final class FaultInjector {
     behavior = Behavior.parse(behavior.settings().withAll(changes));
   }
 
-  Map<String, Long> getRequestCounts() {
+  Map<String, Long> getRequestCounts(Predicate<String> topLevelPrefixFilter) {
     Map<String, Long> counts = new TreeMap<>();
-    requestCounts.forEach((operation, count) -> counts.put(operation.name(), count.sum()));
+    requestCounts.forEach(
+        (key, count) -> {
+          if (topLevelPrefixFilter.test(key.topLevelPrefix())) {
+            counts.merge(key.operation().name(), count.sum(), Long::sum);
+          }
+        });
     return counts;
   }
 
   <T> CompletableFuture<T> run(
       S3Operation operation, String key, boolean hasBody, Supplier<CompletableFuture<T>> request) {
-    requestCounts.computeIfAbsent(operation, unused -> new LongAdder()).increment();
+    var counterKey = new CounterKey(operation, key.substring(0, key.indexOf('/') + 1));
+    requestCounts.computeIfAbsent(counterKey, unused -> new LongAdder()).increment();
     Behavior current = behavior;
     CompletableFuture<T> result = Futures.call(() -> applyFaults(current, key, hasBody, request));
     long meanNanos = current.latency().toNanos();

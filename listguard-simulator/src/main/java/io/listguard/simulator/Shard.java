@@ -85,7 +85,11 @@ final class Shard {
       }
       case DELETE_CHUNK -> storage.deleteChunk(request.getDeleteChunk());
       case CONFIGURE -> faults.configure(request.getConfigure().getValuesMap());
-      case GET_REQUEST_COUNTS -> response.putAllRequestCounts(faults.getRequestCounts());
+      case GET_REQUEST_COUNTS ->
+          response.putAllRequestCounts(faults.getRequestCounts(prefix -> true));
+      case GET_PREFIX_REQUEST_COUNTS ->
+          response.putAllRequestCounts(
+              faults.getRequestCounts(request.getGetPrefixRequestCounts()::equals));
       case BODY_NOT_SET -> throw new IllegalArgumentException("ShardRequest has no body");
     }
     return response.build();

@@ -77,8 +77,20 @@ public final class SimulatorControl implements AutoCloseable {
 
   /** Returns the requests since the processes started, by the name of their {@link S3Operation}. */
   public Map<String, Long> getRequestCounts() {
+    return sumRequestCounts(ShardRequest.newBuilder().setGetRequestCounts(true));
+  }
+
+  /**
+   * Like {@link #getRequestCounts()}, for the requests whose key starts with {@code
+   * topLevelPrefix}, such as {@code a/}. DeleteObjects has no key.
+   */
+  public Map<String, Long> getRequestCounts(String topLevelPrefix) {
+    return sumRequestCounts(ShardRequest.newBuilder().setGetPrefixRequestCounts(topLevelPrefix));
+  }
+
+  private Map<String, Long> sumRequestCounts(ShardRequest.Builder request) {
     Map<String, Long> counts = new TreeMap<>();
-    for (ShardResponse response : broadcast(ShardRequest.newBuilder().setGetRequestCounts(true))) {
+    for (ShardResponse response : broadcast(request)) {
       response
           .getRequestCountsMap()
           .forEach((operation, count) -> counts.merge(operation, count, Long::sum));

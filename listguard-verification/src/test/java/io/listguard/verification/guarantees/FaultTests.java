@@ -183,6 +183,7 @@ abstract class FaultTests extends ClusterTestBase {
     int fileCount = 2500;
     putExistingObjects(generateNames("d/", fileCount).toArray(String[]::new));
     long initialRequestCount = countDeleteRequests();
+    long initialPrefixRequestCount = countDeleteRequestsInTestPrefix();
     int initialKeyCount = countDeletedKeys();
 
     runWithStoreSetting(
@@ -193,10 +194,12 @@ abstract class FaultTests extends ClusterTestBase {
           await().until(() -> simulator.listTruth(toPath("d/").substring(1)).isEmpty());
         });
 
-    // The store's counters include staging objects: the delete's fallback copies, and earlier
+    // Each key has its own DELETE, which takes 1 / 0.7 = 1.43 attempts on average.
+    assertThat(countDeleteRequestsInTestPrefix() - initialPrefixRequestCount)
+        .isBetween((long) fileCount, fileCount * 8L / 5);
+    // The same ratio holds with the staging objects: the delete's fallback copies, and earlier
     // tests' files.
     long deletedKeyCount = (long) countDeletedKeys() - initialKeyCount;
-    // Each key has its own DELETE, which takes 1 / 0.7 = 1.43 attempts on average.
     assertThat(countDeleteRequests() - initialRequestCount)
         .isBetween((long) fileCount, deletedKeyCount * 8 / 5);
   }
@@ -226,6 +229,13 @@ abstract class FaultTests extends ClusterTestBase {
           .forEach(request -> keys.add(request.key()));
     }
     return keys.size();
+  }
+
+  /** Includes every DeleteObjects request, because the store does not count those by prefix. */
+  private long countDeleteRequestsInTestPrefix() {
+    String prefix = toPath("").substring(1);
+    return simulator.getRequestCounts(prefix).getOrDefault(S3Operation.DELETE.name(), 0L)
+        + simulator.getRequestCounts().getOrDefault(S3Operation.DELETE_OBJECTS.name(), 0L);
   }
 
   private long countDeleteRequests() {
