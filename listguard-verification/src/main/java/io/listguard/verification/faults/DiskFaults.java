@@ -1,19 +1,25 @@
 package io.listguard.verification.faults;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.io.MoreFiles;
 import io.listguard.launcher.ClusterProcess;
+import io.listguard.server.replication.ReplicationSettings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Changes what a node finds on its disk when it restarts. */
 final class DiskFaults {
   private static final int MAX_DAMAGED_BYTES = 200;
+  private static final int MAX_SNAPSHOT_ATTEMPTS = 4;
+  private static final Duration SNAPSHOT_ATTEMPT_DURATION = Duration.ofSeconds(5);
 
   /** Logs, tables and manifests. Most other files, such as RocksDB's LOG, are never read. */
   private static final String DATA_FILE_PATTERN = ".*\\.(log|sst)|MANIFEST-.*";
@@ -117,16 +123,29 @@ final class DiskFaults {
 
   /**
    * Flips one bit of a snapshot's metadata or of another of its files, which a structural check may
-   * not notice. A node has no snapshot until half of {@code replication.log-size} is written.
+   * not notice. A node has no snapshot until half of {@code replication.log-size} is written, so
+   * the target has the minimum size during this fault.
    */
   static void corruptSnapshot(FaultContext context) throws IOException {
     ClusterProcess node = context.getTarget();
+    String originalSettings = Files.readString(node.getSettingsFile());
     node.kill();
+    node.updateSettings(Map.of(ReplicationSettings.LOG_SIZE.key(), "1MiB"));
+    runWithCorruptSnapshot(context);
+    Files.writeString(node.getSettingsFile(), originalSettings);
+  }
+
+  /** The target is down before and after. */
+  private static void runWithCorruptSnapshot(FaultContext context) throws IOException {
+    ClusterProcess node = context.getTarget();
     String pattern = context.random().nextBoolean() ? "__raft_snapshot_meta" : ".*";
-    List<Path> files =
-        listNonEmptyFiles(node.getDataDirectory()).stream()
-            .filter(file -> file.toString().matches(".*/snapshots/snapshot_\\d+/" + pattern))
-            .toList();
+    List<Path> files = listSnapshotFiles(node, pattern);
+    for (int i = 0; files.isEmpty() && i < MAX_SNAPSHOT_ATTEMPTS; i++) {
+      context.startUntilListening(List.of(node));
+      sleepUninterruptibly(SNAPSHOT_ATTEMPT_DURATION);
+      node.kill();
+      files = listSnapshotFiles(node, pattern);
+    }
     if (files.isEmpty()) {
       context.findings().logEvent(node + " has no snapshot to corrupt");
       return;
@@ -145,6 +164,13 @@ final class DiskFaults {
     context.holdFault();
     other.resume();
     eraseDisk(context);
+  }
+
+  private static List<Path> listSnapshotFiles(ClusterProcess node, String namePattern)
+      throws IOException {
+    return listNonEmptyFiles(node.getDataDirectory()).stream()
+        .filter(file -> file.toString().matches(".*/snapshots/snapshot_\\d+/" + namePattern))
+        .toList();
   }
 
   /** A log file ends in up to 512 KiB of zeros, where damage has no effect. */

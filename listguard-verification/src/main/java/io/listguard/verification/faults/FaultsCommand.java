@@ -3,7 +3,6 @@ package io.listguard.verification.faults;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.ValueType;
 import io.listguard.launcher.LocalCluster;
-import io.listguard.server.replication.ReplicationSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,13 +104,8 @@ public final class FaultsCommand extends CheckedRunCommand {
 
   private void runOnLocalCluster(Path outputDirectory, Findings findings) throws IOException {
     long faultSeed = seed == null ? ThreadLocalRandom.current().nextLong(Long.MAX_VALUE) : seed;
-    // With the default log, a run would end before its first snapshot.
-    Map<String, String> defaultSettings =
-        faults.contains(Fault.CORRUPT_SNAPSHOT)
-            ? Map.of(ReplicationSettings.LOG_SIZE.key(), "4MiB")
-            : Map.of();
     try (LocalCluster cluster =
-            describeCluster(outputDirectory, defaultSettings)
+            describeCluster(outputDirectory, Map.of())
                 .setIndexNodeCount(indexNodeCount)
                 .setGatewayCount(1)
                 .create();

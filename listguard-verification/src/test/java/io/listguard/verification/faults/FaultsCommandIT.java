@@ -25,7 +25,6 @@ class FaultsCommandIT {
           "--duration=60s",
           "--workers=4",
           "--seed=1",
-          "--skip=gateway-retries",
           "--set=cluster.partitions=4",
           "--set=index.split-threshold=50",
           // A restore waits this long. It exceeds every store fault of this run.
