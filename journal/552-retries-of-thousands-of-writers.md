@@ -12,3 +12,5 @@ ID: K19. Found by: the journal (entry 367), which did not count the retries.
 
 Every call ends within 10 s, no attempt follows, and the next create succeeds. The test passes without a change to the client.
 It has no sockets, threads or real nodes, so it does not explain the failures on a saturated machine. Those depend on the machine's speed, and have no deterministic test.
+
+An expected-failure test was considered again. A simulated task takes no time, so a simulated node cannot saturate. With a cost for each task, the chosen cost would decide whether 6,000 calls meet their timeout, which is an assertion of speed.

@@ -22,3 +22,5 @@ No fix is known for calls that get too little CPU time for their timeout.
 
 **After that fix.** One more run, at load averages of 50 to 60, checked 46,592 operations with no wrong answer, and 152 calls failed. 150 of them began in the cluster's first 11 s of load, when the median lookup of
 that window took 6.5 s and the newly started nodes missed each other's pings. The other two began 1 s after a restarted node had opened its client port. So a cold JVM on a saturated machine is the common factor.
+
+**No expected-failure test.** The simulation has no Raft and no membership changes. On real processes, the failure needs a machine that is too slow for the timeout, so its test would assert a speed.
