@@ -41,9 +41,9 @@ record IndexRaces(RaceDriver driver) {
   private static final int DEFERRED_PREPARE_CAPACITY = 8;
 
   /**
-   * The directory of the races of deferred prepares. A rename in a directory from the store, such
-   * as the root, reads its destination before its reply. That resolves its prepare, and the
-   * resolution's append logs every deferred prepare.
+   * The directory of the races that need an unresolved rename. A rename in a directory from the
+   * store, such as the root, reads its destination before its reply. That resolves its prepare, and
+   * the resolution's append logs every deferred prepare.
    */
   private static final String PARENT = "/parent";
 
@@ -141,8 +141,9 @@ record IndexRaces(RaceDriver driver) {
 
   /** A read waits for a resolution that a deposed leader cannot append. */
   void readDuringFailedResolution() {
-    String source = driver.paths.get(0);
-    String destination = driver.paths.get(1);
+    String source = PARENT + driver.paths.get(0);
+    String destination = PARENT + driver.paths.get(1);
+    createResolvedDirectory(PARENT);
     driver.assignLeaders(CLIENT_NODE, 1);
     createResolvedDirectory(source);
     Gate resolution = driver.suspendCalls(RESOLVE, new Call.Rename(source, destination, false));
