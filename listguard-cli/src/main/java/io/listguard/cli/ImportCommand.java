@@ -8,6 +8,7 @@ import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.HiddenObjects;
 import io.listguard.protocol.wire.OverlayRequest;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,7 +26,11 @@ final class ImportCommand extends BacklogCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
-    var request = OverlayRequest.newBuilder().setStartImport(path).build();
+    var request =
+        OverlayRequest.newBuilder()
+            .setStartImport(path)
+            .setImportToken(new SecureRandom().nextLong())
+            .build();
     client.sendOverlay(request, REQUEST_TIMEOUT);
     awaitBacklog(client, output, timeout, backlog -> backlog.getImportCount() == 0);
     HiddenObjects hidden =

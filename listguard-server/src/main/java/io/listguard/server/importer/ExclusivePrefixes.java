@@ -52,7 +52,7 @@ public final class ExclusivePrefixes {
                 .thenCompose(
                     merged ->
                         merged
-                            ? importer.startImport(path, /* shallow= */ true)
+                            ? importer.startImport(path, /* shallow= */ true, /* token= */ 0)
                             : completedFuture(null)));
       }
     }

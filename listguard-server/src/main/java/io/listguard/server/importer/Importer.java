@@ -64,9 +64,13 @@ public record Importer(
     DirectChanges directChanges) {
   /**
    * Starts an import of the directory at {@code path}. Only a {@code shallow} one joins an import
-   * that is under way, whose scan may miss the writes since its own request.
+   * that is under way, whose scan may miss the writes since its own request. For {@code token}, see
+   * {@code OverlayRequest.import_token}.
    */
-  public CompletableFuture<Void> startImport(NamespacePath path, boolean shallow) {
+  public CompletableFuture<Void> startImport(NamespacePath path, boolean shallow, long token) {
+    var tokenRow =
+        new RowAddress(
+            ReconcilerKeys.GLOBAL_PARTITION, Table.IMPORT_TOKEN.newKey().add(token).build());
     return namespace
         .resolve(path)
         .thenCompose(
@@ -83,7 +87,7 @@ public record Importer(
                       task.getPrefix(),
                       shallow ? 0 : scheduler.getRandom().nextLong());
               return rowFinder
-                  .findRows(List.of(address), Function.identity())
+                  .findRows(List.of(address, tokenRow), Function.identity())
                   .thenCompose(
                       existing -> {
                         if (!existing.isEmpty()) {
@@ -91,6 +95,10 @@ public record Importer(
                         }
                         Transaction transaction = index.beginTransaction();
                         address.put(transaction, task);
+                        if (token != 0) {
+                          tokenRow.requireAbsent(transaction);
+                          tokenRow.putEmpty(transaction);
+                        }
                         return transaction.commit().thenRun(() -> {});
                       });
             });

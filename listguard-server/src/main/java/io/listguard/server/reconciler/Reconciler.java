@@ -459,7 +459,10 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(response::setExplanation);
       case START_IMPORT ->
           importer
-              .startImport(NamespacePath.parse(request.getStartImport()), /* shallow= */ false)
+              .startImport(
+                  NamespacePath.parse(request.getStartImport()),
+                  /* shallow= */ false,
+                  request.getImportToken())
               .thenCompose(unused -> readBacklog(request.getStartImport(), request))
               .thenApply(response::setBacklog);
       case REFRESH_FILE ->

@@ -62,6 +62,20 @@ class ImportTest {
   }
 
   @Test
+  void lateCopyOfARequestImportsNoLaterDirectWrite() {
+    contents.put("d/f", "");
+    ReconcilerFixture fixture = startCluster(1);
+    var request = OverlayRequest.newBuilder().setStartImport("/d").setImportToken(-7);
+    fixture.sendOverlay(request);
+    assertThat(fixture.awaitIdle("/d")).isEmpty();
+    fixture.bucket.putObject("d/hidden", "");
+    fixture.sendOverlay(request);
+    fixture.awaitIdle("/d");
+
+    assertListsContents(fixture);
+  }
+
+  @Test
   void snapshotTransferPausesImportsButNotHolds() {
     contents.putAll(Map.of("d/f", "", "old/f", ""));
     ReconcilerFixture fixture = startCluster(1);

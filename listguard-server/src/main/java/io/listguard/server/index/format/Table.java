@@ -67,6 +67,8 @@ public enum Table {
   PREFIX_LOCK(38),
   /** Partition 0: (prefix, directory id) to ImportTask. */
   IMPORT(39),
+  /** Partition 0: the import_token of each import that was requested with one. */
+  IMPORT_TOKEN(71),
   /** (directory id, object key) to Marker. */
   MARKER(40),
   /** Lease id to Lease. */
