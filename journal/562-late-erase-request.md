@@ -11,5 +11,6 @@ A late copy of the first pass over the retained tombstones could likewise undo t
 also require that row, because a node can pause after the check.
 
 **Tests.** `RestoreTest.aLateCopyOfTheEraseRequestRemovesNoRestoredFile` and `anEraseRequestThatIsPausedAfterItsCheckRemovesNoRestoredFile`.
+`aLateCopyOfTheFirstRowsDoesNotOverwriteThoseThatFollowPrunes` asserts the refusal of that copy, and failed without it. A first version that checked only the listing passed without it.
 
 **Cost.** Three more transactions in a restore.

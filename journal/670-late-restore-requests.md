@@ -1,9 +1,10 @@
 # Late requests of a restore changed a later attempt, or the restored cluster
 
-**ID:** a lead of tools-b. **Found by** an independent tester (a model), from reading. Shown in the simulated cluster.
+**ID:** tools-c 1, and a lead of tools-b. **Found by** independent testers (models).
 
 **Symptom.** A late copy of `begin_restore` made the running command fail with "Another command has resumed this restore".
 A request whose node paused after its check could write a page or a tombstone into a later attempt, finish that attempt's partial index, or replace a protection after the restore had ended.
+On real processes, such a page listed files again that clients had deleted after the restore.
 
 **Cause.** Every `begin_restore` began an attempt. Of the other requests, only the erase and the retained tombstones had [a condition](562-late-erase-request.md), and the end of the restore did not break it.
 

@@ -1,6 +1,6 @@
 # The ownership object lacked predecessors and revocations that the index had
 
-**ID:** leads of tools-b and review-d. **Found by** independent testers (models), from reading. Shown in the simulated cluster.
+**ID:** tools-c 2, and leads of tools-b and review-d. **Found by** independent testers (models).
 
 **Symptom.** `recover` made a token valid again that an earlier release had revoked. An ownership object that was deleted or emptied while all nodes were stopped came back without
 its revocations and predecessors, so `restore` refused a predecessor's backup.

@@ -461,22 +461,22 @@ class RestoreTest extends RandomWorkloadTestBase {
   void aLateCopyOfTheFirstRowsDoesNotOverwriteThoseThatFollowPrunes() throws IOException {
     createDirectoryAtReusedName();
     fixture.renamePath("/landing", "/batch");
-    fixture.renamePath("/batch", "/landing");
     Path file = writeBackup("backup");
     replaceCluster();
-    List<BackupRequest> requests = new ArrayList<>();
-    connection.beforeRequest = requests::add;
+    List<BackupRequest> rowRequests = new ArrayList<>();
+    connection.beforeRequest =
+        request -> {
+          if (request.hasRestoreRows()) {
+            rowRequests.add(request);
+          }
+        };
     connection.beforeFinish =
         () ->
-            List.copyOf(requests).stream()
-                .filter(sent -> sent.hasRestoreRows() && !sent.getRestoreRows().getFollowsPrunes())
-                .forEach(this::sendLateCopy);
+            assertThatThrownBy(() -> connection.sendRequest(rowRequests.get(0).toBuilder()))
+                .hasMessageContaining("has left phase");
     restoreBackup(file);
 
-    assertThat(requests).anyMatch(sent -> sent.getRestoreRows().getFollowsPrunes());
-    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
-    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(10));
-    assertThat(readNamespace()).containsOnlyKeys("landing/", "landing/second");
+    assertThat(rowRequests).anyMatch(sent -> sent.getRestoreRows().getFollowsPrunes());
   }
 
   @ParameterizedTest
