@@ -6,11 +6,12 @@
 
 **Cause.** The lock timeout was fixed, so a retry could not succeed while the delay lasted.
 
-**Fix.** After such an abort, the node's transactions ask for 6 s during the next 30 s. A node that misses a ping still loses its locks at once.
+**First fix, and what it broke (P52).** After such an abort, the node's transactions asked for 6 s during the next 30 s. A coordinator that then fell silent, on a node that answered pings, kept its locks for 6 s instead of the promised 1.5 s.
 
-**Test.** `LockTimeoutTest` pauses the coordinator for 3 s at each prepare.
+**Fix.** Locks always time out after 1.5 s of silence. In those 30 s the coordinator renews them every 250 ms, to a total of 6 s. The renewal's timer does not wait in the node's queues,
+and the partition neither queues nor logs it. Renewing every transaction was rejected: one that waits for a lost partition would block other writers four times as long.
 
-**Cost.** In those 30 s, a lock whose release is lost blocks its names for up to 6 s. A node that needs over 6 s still commits nothing, and calls on saturated machines still time out.
+**Tests.** `LockTimeoutTest.coordinatorThatIsSilentAgainIsAbortedAfterTheBaseTimeout` failed with the first fix. `coordinatorThatIsAlwaysSlowerThanTheBaseTimeoutCommitsItsRetry` failed without the renewals.
+It had paused the coordinator for 3 s, which is the other test's history with the opposite result. It now pauses it for 0.9 s at each of four prepares.
 
-**What it broke.** P52 promises an abort after 1.5 s, and a partition cannot tell a slow coordinator from a silent one while its node answers pings.
-`LockTimeoutTest.coordinatorThatIsSilentAgainIsAbortedAfterTheBaseTimeout` is expected to fail. The fix stays, because without it such a node commits nothing.
+**Cost.** In those 30 s, four requests a second to each partition of a slow transaction. A node that sends nothing for 1.5 s in every attempt, or needs over 6 s, commits nothing. Calls on saturated machines still time out.

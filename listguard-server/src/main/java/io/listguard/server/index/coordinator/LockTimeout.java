@@ -4,8 +4,9 @@ import io.listguard.common.Scheduler;
 import java.time.Duration;
 
 /**
- * How long partitions keep the locks of this node's transactions. It is extended after a timeout,
- * because a coordinator that needs longer for every attempt would otherwise commit nothing.
+ * How long this node's transactions may keep their locks. It is extended after a timeout, because a
+ * coordinator that needs longer for every attempt would otherwise commit nothing. Partitions grant
+ * more than {@link #BASE} only while the coordinator renews the locks.
  */
 final class LockTimeout {
   static final Duration BASE = Duration.ofMillis(1500);

@@ -1,5 +1,6 @@
 package io.listguard.server.index.coordinator;
 
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
@@ -10,6 +11,7 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import java.util.List;
@@ -84,6 +86,12 @@ public final class PartitionClient {
         retryQueues.get(partition),
         /* idempotent= */ request.hasResolve(),
         () -> send(partition, request));
+  }
+
+  /** Makes one attempt, because a retry could arrive after the coordinator has fallen silent. */
+  CompletableFuture<PeerResponse> renewLocks(int partition, RenewLocks renewal) {
+    return Futures.call(
+        () -> send(partition, PartitionRequest.newBuilder().setRenewLocks(renewal)));
   }
 
   private CompletableFuture<PeerResponse> send(int partition, PartitionRequest.Builder request) {

@@ -12,6 +12,7 @@ import io.listguard.server.index.proto.DeferredPrepare;
 import io.listguard.server.index.proto.Outcome;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.Resolve;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The coordinator of one transaction over several partitions or chunks.
@@ -33,6 +35,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * ends whether or not its coordinator survives.
  */
 final class TwoPhaseCommit {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
+
   private final SequencerClient sequencer;
   private final PartitionClient partitions;
   private final LockTimeout lockTimeout;
@@ -41,7 +45,10 @@ final class TwoPhaseCommit {
   private final boolean deferrable;
   private final Queue<DeferredPrepare> deferredPrepares = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Integer> chunkCounts = new ConcurrentSkipListMap<>();
+  private final AtomicBoolean renewalsStarted = new AtomicBoolean();
   private volatile long lockDeadlineNanos;
+  private volatile long renewalEndNanos;
+  private volatile boolean ended;
 
   /** With {@code deferrable}, partitions may defer their prepares. */
   TwoPhaseCommit(
@@ -69,9 +76,16 @@ final class TwoPhaseCommit {
    * @param totalWeight the size of the whole transaction, which extends its timeout
    */
   CompletableFuture<List<Void>> prepare(Map<Integer, List<Update>> chunks, long totalWeight) {
-    long timeoutMillis = lockTimeout.getDuration().toMillis() + totalWeight / 4;
+    long timeoutMillis = LockTimeout.BASE.toMillis() + totalWeight / 4;
     lockDeadlineNanos =
         partitions.getScheduler().nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
+    Duration extension = lockTimeout.getDuration().minus(LockTimeout.BASE);
+    if (!extension.isZero()) {
+      renewalEndNanos = lockDeadlineNanos + extension.minus(LockTimeout.BASE).toNanos();
+      if (!renewalsStarted.getAndSet(true)) {
+        scheduleRenewal();
+      }
+    }
     return Futures.mapAll(
         chunks.entrySet(),
         entry -> {
@@ -105,6 +119,26 @@ final class TwoPhaseCommit {
         });
   }
 
+  /** The timer waits for no other task, because a slow node has long queues. */
+  private void scheduleRenewal() {
+    partitions.getScheduler().scheduleSignal(RENEWAL_INTERVAL, this::renewLocks);
+  }
+
+  private void renewLocks() {
+    if (ended || partitions.getScheduler().nanoTime() - renewalEndNanos > 0) {
+      return;
+    }
+    var renewal =
+        RenewLocks.newBuilder()
+            .setTransactionId(id)
+            .setTimeoutMillis(LockTimeout.BASE.toMillis())
+            .build();
+    chunkCounts
+        .keySet()
+        .forEach(partition -> Periodic.ignoreResult(partitions.renewLocks(partition, renewal)));
+    scheduleRenewal();
+  }
+
   /** Commits if {@code prepared} succeeds, and otherwise releases the locks and fails. */
   CompletableFuture<Long> commitAfter(CompletableFuture<?> prepared, Commit.Builder commit) {
     return prepared
@@ -123,6 +157,7 @@ final class TwoPhaseCommit {
                     .whenComplete(
                         (outcome, failure) -> {
                           if (failure != null) {
+                            ended = true;
                             resolveUnknownOutcome();
                           }
                         }))
@@ -165,6 +200,7 @@ final class TwoPhaseCommit {
   }
 
   private void resolve(Outcome outcome) {
+    ended = true;
     Resolve resolve = Resolve.newBuilder().setTransactionId(id).setOutcome(outcome).build();
     for (int partition : chunkCounts.keySet()) {
       Periodic.ignoreResult(

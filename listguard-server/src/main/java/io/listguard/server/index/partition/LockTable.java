@@ -2,6 +2,7 @@ package io.listguard.server.index.partition;
 
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.proto.Prepare;
+import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowUpdate;
@@ -145,6 +146,14 @@ final class LockTable {
       if (shard.getSplitInto() > 0 && locks.splitEnd == null && !hasLeadershipEnded) {
         locks.splitEnd = new CompletableFuture<>();
       }
+    }
+  }
+
+  synchronized void renewLocks(RenewLocks renewal, long nowNanos) {
+    PreparedTransaction transaction = transactions.get(renewal.getTransactionId());
+    long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(renewal.getTimeoutMillis());
+    if (transaction != null && deadlineNanos - transaction.deadlineNanos > 0) {
+      transaction.deadlineNanos = deadlineNanos;
     }
   }
 

@@ -153,6 +153,10 @@ public final class PartitionLeader {
             false,
             () -> PeerResponse.newBuilder().setTimestamp(oldest).build());
       }
+      case RENEW_LOCKS -> {
+        locks.renewLocks(request.getRenewLocks(), scheduler.nanoTime());
+        yield CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
+      }
       case RESERVE -> reserveNames(request.getReserve());
       case RELEASE_RESERVATION -> {
         reservations.removeReservation(request.getReleaseReservation());

@@ -10,13 +10,13 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LockTimeoutTest {
-  private static final Duration PREPARE_DELAY = Duration.ofSeconds(3);
+  private Duration prepareDelay = Duration.ofSeconds(3);
+  private int rowCount = 1;
 
   private final SimulatedScheduler world = new SimulatedScheduler(1);
   private final SimulatedCluster<Index> cluster =
@@ -34,11 +34,14 @@ class LockTimeoutTest {
 
   @Test
   void coordinatorThatIsAlwaysSlowerThanTheBaseTimeoutCommitsItsRetry() {
+    // Partition 0 waits for four chunks of partition 1, whose size adds only 0.8 s to the timeout.
+    prepareDelay = Duration.ofMillis(900);
+    rowCount = 3100;
+
     assertThatCode(this::putInTwoPartitions).doesNotThrowAnyException();
   }
 
   @Test
-  @KnownIssue(id = "P52", failure = "abort after the base timeout")
   void coordinatorThatIsSilentAgainIsAbortedAfterTheBaseTimeout() {
     assertThat(catchThrowable(this::putInTwoPartitions))
         .as("abort after the base timeout")
@@ -48,7 +51,7 @@ class LockTimeoutTest {
 
   private PeerRequest pauseCoordinatorAtPrepare(PeerRequest request) {
     if (request.getPartition().hasPrepare() && request.getPartition().getPartition() == 1) {
-      cluster.getNode(1).process().pause(PREPARE_DELAY);
+      cluster.getNode(1).process().pause(prepareDelay);
     }
     return request;
   }
@@ -57,7 +60,9 @@ class LockTimeoutTest {
     Transaction transaction = cluster.getNode(1).services().beginTransaction();
     ByteString key = Table.TOKENS.newKey().build();
     transaction.putRow(0, key, ByteString.EMPTY);
-    transaction.putRow(1, key, ByteString.EMPTY);
+    for (int i = 0; i < rowCount; i++) {
+      transaction.putRow(1, Table.TOKENS.newKey().add(i).build(), ByteString.EMPTY);
+    }
     world.await(transaction.commit());
   }
 }
