@@ -21,9 +21,8 @@ No deleted file can be added:
 | any, followed by a lag past the retention | Only objects that are younger than the retention are added. |
 
 **Tests.** In `AdjacentDirectWriteTest`, the nine cases of `newDirectory...` and `renamedDirectoryHidesNoEarlierWriteAtItsDestination` failed without the fix.
-The simulation's model now requires such a write to be listed, unless a later call removes something in its tree. In exchange it allows a write of the 3.5 s after the creation to show, since its date can be the same.
+The simulation's model now requires such a write to be listed, unless a later call removes something in its tree.
 A direct overwrite of such a file may show too, which the model first missed in 1 of 9,000 seeds.
-Because of that window, `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one case of `DirectWriterTest`, wait that long before the write that must stay hidden.
 
 **Cost.** One more row in partition 0 for each such call, which makes a creation a two-phase commit, and one LIST for each 1,000 objects under the path. Paths under `reconciler.exclusive-paths` have neither. Latency was not measured.
 
@@ -34,4 +33,9 @@ Because of that window, `AUTHORITATIVE_DIRECTORY` of `verify faults`, and one ca
   so after `mv a b`, `DELETE b/f`, `mv b c` nothing connects that delete to the object `a/f`, and a deleted file would be listed. It needs a tombstone slot for every such delete.
   `AdjacentDirectWriteTest.earlierWriteFollowsTheRenameOfANewDirectory` is expected to fail.
 
-**What it broke.** P25 hides every write that follows the creation, and one of the first 2 s is now listed. `newDirectoryHidesAWriteThatFollowsItsCreation` is expected to fail. Letting the creation wait for the store's clock, as a delete does, was not tried.
+**What it broke.** P25 hides every write that follows the creation, and one of the first 2 s was listed. The simulation's model and `verify faults` had been changed to allow that.
+
+- **Fix.** The call returns after the import's cutoff, as a delete does (entry 440). Both checks are as strict as before again.
+- **Missing parents.** A wait after each creation would use up the call's timeout, and delay its commit. So the client goes on at once, and waits only before it returns. Its concurrent calls under that directory wait with it.
+- **Test.** The seven cases of `newDirectoryHidesAWriteThatFollowsItsCreation`, whose client has a timeout of 2 s, failed without the fix.
+- **Cost.** About 3 s for a call that creates a directory in a merged one, or renames one into it. That includes each top-level directory until `/` is imported. Older clients and gateways do not wait.

@@ -10,6 +10,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FallbackObject;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +37,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lookups and mutations.
@@ -55,12 +59,16 @@ final class NamespaceClient {
   private final ObjLongConsumer<NamespacePath> creationListener;
   private final Map<NamespacePath, PendingCreation> pendingCreations;
 
+  /** The running return delays of the directories that this client has created. */
+  private final Map<NamespacePath, CompletableFuture<?>> returnDelays;
+
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
     this.scheduler = sender.getScheduler();
     handles = new HandleCache();
     creationListener = (path, id) -> {};
     pendingCreations = new ConcurrentHashMap<>();
+    returnDelays = new ConcurrentHashMap<>();
   }
 
   /** Shares the caches of {@code origin}. */
@@ -78,6 +86,7 @@ final class NamespaceClient {
     scheduler = origin.scheduler;
     handles = origin.handles;
     pendingCreations = origin.pendingCreations;
+    returnDelays = origin.returnDelays;
   }
 
   CompletableFuture<Entry> lookup(NamespacePath path) {
@@ -93,7 +102,9 @@ final class NamespaceClient {
 
   /** Returns the directory that {@code path} leads to at some instant during the call. */
   CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
-    return resolve(path, createMissing, sender.createDeadline());
+    CompletableFuture<ResolvedDirectory> resolved =
+        resolve(path, createMissing, sender.createDeadline());
+    return createMissing ? awaitReturnDelays(Stream.of(path), resolved) : resolved;
   }
 
   /** Returns the directory that the parent of {@code path} leads to, or has recently led to. */
@@ -115,12 +126,20 @@ final class NamespaceClient {
             throw new RequestException(ErrorCode.ALREADY_EXISTS, path + " already exists");
           }
         };
-    return resolve(
-        path.getParent(), path.getName(), check, options.createParents(), sender.createDeadline());
+    return awaitReturnDelays(
+        Stream.of(path),
+        resolve(
+            path.getParent(),
+            path.getName(),
+            check,
+            options.createParents(),
+            sender.createDeadline()));
   }
 
   CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
-    return createDirectory(path, /* createParents= */ false, sender.createDeadline());
+    return awaitReturnDelays(
+        Stream.of(path),
+        createDirectory(path, /* createParents= */ false, sender.createDeadline()));
   }
 
   private CompletableFuture<ResolvedDirectory> createDirectory(
@@ -146,14 +165,49 @@ final class NamespaceClient {
     boolean probablyAbsent =
         !path.isRoot() && handles.get(path) == null && handles.get(path.getParent()) != null;
     return probablyAbsent
-        ? createUnlessPresent(path, sender.createDeadline())
+        ? awaitReturnDelays(Stream.of(path), createUnlessPresent(path, sender.createDeadline()))
         : resolveDirectory(path, /* createMissing= */ true);
   }
 
   /** Applies {@code mutation} in the directories that its paths lead to during the call. */
   CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
-    return resolveAndApply(
-        mutation, createParents, sender.createDeadline() + mutation.getProcessingTime().toNanos());
+    CompletableFuture<Response> applied =
+        resolveAndApply(
+            mutation,
+            createParents,
+            sender.createDeadline() + mutation.getProcessingTime().toNanos());
+    return createParents ? awaitReturnDelays(mutation.streamPaths(), applied) : applied;
+  }
+
+  /**
+   * Returns the result of {@code call} after the return delays of {@code paths} and their
+   * ancestors.
+   */
+  private <T> CompletableFuture<T> awaitReturnDelays(
+      Stream<NamespacePath> paths, CompletableFuture<T> call) {
+    return call.thenCompose(
+        result -> {
+          if (returnDelays.isEmpty()) {
+            return call;
+          }
+          return CompletableFuture.allOf(
+                  paths
+                      .flatMap(
+                          path ->
+                              IntStream.rangeClosed(1, path.getNames().size())
+                                  .mapToObj(path::getAncestor))
+                      .map(returnDelays::get)
+                      .filter(Objects::nonNull)
+                      .distinct()
+                      .toArray(CompletableFuture<?>[]::new))
+              .thenApply(unused -> result);
+        });
+  }
+
+  private void startReturnDelay(NamespacePath path, RpcMessage<Response> reply) {
+    CompletableFuture<?> delay = sender.delayReturn(reply);
+    returnDelays.put(path, delay);
+    Futures.addCallback(delay, unused -> returnDelays.remove(path, delay), failure -> {});
   }
 
   /**
@@ -385,6 +439,9 @@ final class NamespaceClient {
         .thenApply(
             reply -> {
               mutation.getRemovedPaths().forEach(handles::removeSubtree);
+              if (reply.message().getMutation().hasCreatedDirectory()) {
+                startReturnDelay(mutation.streamPaths().findFirst().orElseThrow(), reply);
+              }
               return reply.message();
             });
   }

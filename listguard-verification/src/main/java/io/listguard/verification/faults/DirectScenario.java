@@ -155,8 +155,6 @@ enum DirectScenario {
       tree.awaitLag();
       tree.createDirectory("owned");
       tree.putFile("owned/file");
-      // A write within this window may have preceded the directory, which then adopts it.
-      sleepUninterruptibly(CONCURRENCY_WINDOW);
       tree.writeObject("owned/direct", tree.generateVersion(), /* hidden= */ true);
       tree.writeObject("owned/day=1/direct", tree.generateVersion(), /* hidden= */ true);
       tree.watchFiles(tree.getLagBound(), "owned/direct");

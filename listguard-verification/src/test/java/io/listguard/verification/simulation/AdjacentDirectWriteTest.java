@@ -15,6 +15,7 @@ import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,10 +29,10 @@ class AdjacentDirectWriteTest {
 
   private final SimulatedScheduler world = new SimulatedScheduler(0);
   private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final Deployment deployment =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS);
   private final ListGuardClient client =
-      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS)
-          .startClient(0, /* singleNode= */ true, Duration.ofMinutes(1))
-          .api();
+      deployment.startClient(0, /* singleNode= */ true, Duration.ofMinutes(1)).api();
 
   @BeforeEach
   void writeFirstJob() {
@@ -79,7 +80,6 @@ class AdjacentDirectWriteTest {
     bucket.putObject("staging/day/direct", "second job");
     bucket.putObject("staging/day/hour/minute/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
-    world.runFor(VersionModel.CONCURRENCY_WINDOW);
     bucket.putObject("staging/day/later", "third job");
 
     assertThat(listFilesWhenIdle())
@@ -182,15 +182,35 @@ class AdjacentDirectWriteTest {
         .isEmpty();
   }
 
-  @Test
-  @KnownIssue(id = "P25", failure = "files after the later write")
-  void newDirectoryHidesAWriteThatFollowsItsCreation() {
-    world.await(client.createDirectoryAsync("/staging/day"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"directory", "directories", "marker", "put", "stream", "checked stream", "rename"})
+  void newDirectoryHidesAWriteThatFollowsItsCreation(String call) {
+    world.await(client.createDirectoriesAsync("/job/attempt"));
+    // Its timeout is shorter than the return delay.
+    ListGuardClient creator =
+        deployment.startClient(1, /* singleNode= */ true, Duration.ofSeconds(2)).api();
+    String file = "/staging/day/hour/file";
+    CreateOptions options = CreateOptions.EXCLUSIVE.withParents();
+    CompletableFuture<?> created =
+        switch (call) {
+          case "directory" -> creator.createDirectoryAsync("/staging/day");
+          case "directories" -> creator.createDirectoriesAsync("/staging/day/hour/minute");
+          case "marker" -> creator.createMarkerAsync("/staging/day", /* exclusive= */ true);
+          case "put" -> creator.putAsync(file, new byte[0], options);
+          case "stream" -> creator.createAsync(file, options);
+          case "checked stream" -> creator.createCheckedAsync(file, options);
+          default -> creator.renameAsync("/job/attempt", "/staging/day");
+        };
+    world.await(created);
     bucket.putObject("staging/day/late", "second job");
 
     assertThat(listFilesWhenIdle())
         .as("files after the later write")
-        .containsExactly("staging/first");
+        .containsExactlyElementsOf(
+            call.equals("put")
+                ? List.of(file.substring(1), "staging/first")
+                : List.of("staging/first"));
   }
 
   @Test

@@ -97,7 +97,7 @@ final class VersionModel {
         .anyMatch(
             closed ->
                 isUnder(stripSlash(key), closed.directory())
-                    && closed.startNanos() + WINDOW_NANOS < writeNanos
+                    && closed.startNanos() <= writeNanos
                     && closed.startNanos() < startNanos
                     && endNanos < closed.endNanos()
                     && !mayHaveEarlierVersion(key, closed, startNanos, endNanos));
@@ -111,7 +111,7 @@ final class VersionModel {
             state ->
                 state.version.direct()
                     && state.version.key().equals(key)
-                    && state.version.writeNanos() <= closed.startNanos() + WINDOW_NANOS
+                    && state.version.writeNanos() < closed.startNanos()
                     && state.mayHaveKey(key::equals, startNanos, endNanos));
   }
 
