@@ -80,14 +80,17 @@ class RegressionTest {
     CompletableFuture<Void> deletion = client.deleteAsync("/file", DeleteMode.FILE);
     world.runFor(Duration.ofMillis(500));
     // A split ends the first attempt, which never logs a refusal.
-    world.await(client.createDirectoryAsync("/a"));
-    world.await(client.createDirectoryAsync("/b"));
+    // These calls return seconds after their commits.
+    CompletableFuture<Void> creations =
+        CompletableFuture.allOf(
+            client.createDirectoryAsync("/a"), client.createDirectoryAsync("/b"));
     // This LIST arrives after the old object is deleted, and before the new one is copied.
     bucket.delayNextListing("file", Duration.ofSeconds(8));
     world.runFor(Duration.ofSeconds(1));
 
     world.await(client.putAsync("/file", new byte[1], CreateOptions.OVERWRITE));
     world.await(deletion);
+    world.await(creations);
 
     assertThat(listKeys(ListOptions.RECURSIVE)).containsExactly("a/", "b/");
   }
