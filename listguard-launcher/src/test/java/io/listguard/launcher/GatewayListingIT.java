@@ -220,11 +220,11 @@ class GatewayListingIT {
 
   @Test
   void fileThatLeavesThePrefixAndReturnsAfterLaterPagesIsNotListedTwice() {
-    Stream.of("a", "b", "c", "d", "e")
+    Stream.of("a", "b", "c", "d", "e", "f")
         .forEach(name -> putObject(fixture.gateway(), "returned/in/" + name));
     var byKey = new Query(Paging.LAST_KEY, "returned/in/", "", "", 1, true);
     var byMarker = new Query(Paging.NEXT_MARKER, "returned/in/", "", "", 1, true);
-    Page first = readPage(byKey, null);
+    Page first = readPage(new Query(Paging.LAST_KEY, "returned/in/", "", "", 2, true), null);
     renameKey("returned/in/a", "returned/out");
     Page second = readPage(byMarker, first.next());
     Page third = readPage(byKey, second.next());
