@@ -301,6 +301,20 @@ class ListingServiceTest {
   }
 
   @Test
+  void fullReadsAboveTheKeyLimitReleaseTheirMemory() {
+    int keyCount = ListingFixture.MAX_MERGED_KEYS + 1;
+    IntStream.range(0, keyCount).forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
+    request.setPath("/old");
+
+    // The node admits the keys of two such reads, and listOnNode does not retry OVERLOADED.
+    for (int i = 0; i < 10; i++) {
+      assertThat(decodeEntries(listOnNode(0))).isNotEmpty();
+    }
+    request.setNamePrefix("part-0001");
+    assertThat(decodeEntries(listOnNode(0))).hasSize(10);
+  }
+
+  @Test
   void largeMergedDirectoryHidesDeletedFiles() {
     IntStream.range(0, 2500).forEach(i -> fixture.bucket.put("old/" + formatName(i), 1L));
     IntStream.range(0, 125).forEach(i -> fixture.deletePath("/old/" + formatName(i * 20)));
