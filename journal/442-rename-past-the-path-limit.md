@@ -1,13 +1,19 @@
-# gateway 12: Renames made a path longer than any request can name
+# gateway 12, K35: Renames made a key too long for the store, or for any request
 
-An independent tester (a model) found it on real processes. After nine renames that each added a name of 1,000 bytes, a key was listed, but its delete was ignored.
+An independent tester (a model) found gateway 12 on real processes. After nine renames that each added a name of 1,000 bytes, a key was listed, but its delete was ignored.
+K35 was a documented limit: a file whose key passes 1,024 bytes never reaches that key.
 
-**Cause.** A rename checked only its destination, and not the paths under it.
+**Cause.** A rename checked only its destination, and not the paths under it. A first fix read the subtree only if the path grew by 128 characters, and refused only paths over 8,192.
 
-**Fix, in part.** A rename that lengthens a path by 128 characters or more reads up to 256 pages of its subtree, deepest first, and is refused if it finds a path past the limit.
-An exact check needs either a walk of every subtree, so that a rename takes time in proportion to its size, or a maximum depth in every ancestor, which existing data lacks. Neither was built.
-Many smaller renames, or a large subtree, can still pass the limit. Renaming an ancestor to a shorter path undoes that.
+**Fix.** Every rename that lengthens a path reads its subtree, and is refused if an entry's key would pass 1,024 bytes. It follows the longest paths to their end, and reads two further pages for each added byte, 256 at most.
 
-**Tests.** `PathLengthTest.renameUnderALongNameIsRefused`. `renameUnderAShortNameIsRefused` is expected to fail.
+**What remains.** The read misses a concurrent create, the rest of a large subtree, and a merged directory's objects that have no entry. Repeated misses can still pass 8,192 characters.
 
-**Cost.** Up to 256 reads for such a rename.
+- No check is exact for a merged directory. In one history a producer has just written a long key that the store does not list yet, and in another it has not.
+  ListGuard sees the same. The first rename must be refused, since that object follows it, and the second must not.
+- For the index it would be possible, by reading the whole subtree and excluding its writers meanwhile. A rename of any size would then no longer fit a call's timeout. That was not built.
+
+**Tests.** `PathLengthTest.renamePastTheKeyLimitIsRefused` and `StoreLimitsTest.keyThatARenameMakesTooLongConverges` failed without the fix. `unlistedKeyThatARenameMakesTooLongConverges` is expected to fail.
+Two tests of long keys got theirs by a rename that is now refused. `FsckTest` now writes the entry, and `GatewayRequestsIT` renames a merged directory.
+
+**Cost.** One more read for a lengthening rename of a file, and for a directory the pages above, one at a time; not timed. A rename that used to leave such a file readable at its staging key is refused.

@@ -1,13 +1,11 @@
-# gateway 12, K35, K24, K31, K17: Why they stay open
+# K24, K31, K17: Why they stay open
 
 These were analyzed, and nothing was built for them.
 
-**gateway 12 and K35.** An exact refusal needs the longest path under the source. Reading it takes time in proportion to the subtree, and misses concurrent creates and a merged directory's keys.
-Storing it needs a write to every ancestor at a create, and a backfill. A bounded read at every lengthening rename would slow all of them and still miss large trees.
-
 **K24.** Each partition has one history horizon, and its history is keyed by time so that it expires by a range delete. A pin for one subtree needs another key order, and the subtree's directory ids.
 
-**K31.** `rm -r 'DIRECTORY/*'` arrives as one delete for each child, which is also how a job drops or overwrites a partition. Refusing only the last child, as the test asks, would save one child, and refuse the overwrite of a table.
+**K31 has no fix.** Hadoop's shell expands `rm -r 'DIRECTORY/*'` itself, and calls `delete` for each child. A job that drops the same partitions makes the same calls, with the same token.
+A protection must allow the second, and would have to refuse the first. Refusing only the last child, as the test asks, would save one child, and refuse the drop of a table's only partition.
 
 **K17.** `x` beside `x/`, and an empty or `..` name, have no path in a file system, so Hadoop cannot show them. The gateway would need a second namespace by key. The listing's block format has no field for the storage class.
 

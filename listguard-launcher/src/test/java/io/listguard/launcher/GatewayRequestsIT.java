@@ -354,7 +354,10 @@ class GatewayRequestsIT {
   void keyThatARenameLengthenedIsReadAndDeleted() {
     String suffix = "/" + "é".repeat(400);
     String directory = "d".repeat(900);
-    putText("short" + suffix, "text");
+    // The rename would be refused if the index had this key.
+    fixture
+        .store()
+        .putObject(put -> put.bucket(bucket).key("short" + suffix), RequestBody.fromString("text"));
     s3.renameObject(rename -> rename.bucket(bucket).renameSource("short/").key(directory + "/"));
     assertThat(readText(directory + suffix)).isEqualTo("text");
     assertError("KeyTooLongError", () -> putText(directory + suffix, "new"));

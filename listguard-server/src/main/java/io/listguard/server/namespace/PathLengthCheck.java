@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Utf8;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -14,22 +15,23 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Refuses a rename that would give a descendant a path which no request can name. A rename must not
- * take time in proportion to its subtree, so only the first pages are read, and only if the path
- * grows by much.
+ * Refuses a rename that would give an indexed descendant a key which the store cannot hold. A
+ * rename must not take time in proportion to its subtree, so the longest paths are read first, and
+ * the other pages in proportion to the growth of the path.
  */
 final class PathLengthCheck {
-  private static final int MIN_GROWTH_CHARS = 128;
+  private static final int PAGES_PER_GROWTH_BYTE = 2;
   private static final int PAGE_SIZE = 256;
   private static final int MAX_PAGE_COUNT = 256;
 
-  private record PendingPage(long directoryId, int pathLength, String startAfter) {}
+  private record PendingPage(long directoryId, int keyBytes, String startAfter) {}
 
   private final NamespaceService namespace;
   private final long timestamp;
   private final Queue<PendingPage> pages =
-      new PriorityQueue<>(Comparator.comparingInt(PendingPage::pathLength).reversed());
+      new PriorityQueue<>(Comparator.comparingInt(PendingPage::keyBytes).reversed());
   private int pageCount;
+  private int longestKeyBytes;
 
   PathLengthCheck(NamespaceService namespace, long timestamp) {
     this.namespace = namespace;
@@ -39,20 +41,27 @@ final class PathLengthCheck {
   CompletableFuture<Void> checkSteps(List<MutationStep> steps) {
     CompletableFuture<Void> checked = completedFuture(null);
     for (MutationStep step : steps) {
-      if (step instanceof MutationStep.Move move
-          && move.destination().path().toString().length()
-                  - move.source().path().toString().length()
-              >= MIN_GROWTH_CHARS) {
-        checked =
-            checked.thenCompose(
-                unused -> checkMove(move.source().path(), move.destination().path()));
+      if (step instanceof MutationStep.Move move) {
+        int growth = getKeyBytes(move.destination().path()) - getKeyBytes(move.source().path());
+        if (growth > 0) {
+          int maxPageCount = Math.min(MAX_PAGE_COUNT, growth * PAGES_PER_GROWTH_BYTE);
+          checked =
+              checked.thenCompose(
+                  unused ->
+                      checkMove(move.source().path(), move.destination().path(), maxPageCount));
+        }
       }
     }
     return checked;
   }
 
-  private CompletableFuture<Void> checkMove(NamespacePath source, NamespacePath destination) {
-    if (++pageCount > MAX_PAGE_COUNT) {
+  private static int getKeyBytes(NamespacePath path) {
+    return Utf8.encodedLength(path.toKey());
+  }
+
+  private CompletableFuture<Void> checkMove(
+      NamespacePath source, NamespacePath destination, int maxPageCount) {
+    if (++pageCount > maxPageCount) {
       return completedFuture(null);
     }
     return namespace
@@ -61,16 +70,21 @@ final class PathLengthCheck {
         .thenCompose(
             location -> {
               if (location instanceof Location.Directory found) {
-                pages.add(
-                    new PendingPage(
-                        found.directory().getId(), destination.toString().length(), ""));
+                pages.add(new PendingPage(found.directory().getId(), getKeyBytes(destination), ""));
               }
               return Futures.repeatWhile(
                   () ->
-                      pages.isEmpty() || ++pageCount > MAX_PAGE_COUNT
+                      pages.isEmpty() || !admitPage(pages.element(), maxPageCount)
                           ? completedFuture(false)
                           : checkPage(source, pages.remove()).thenApply(unused -> true));
             });
+  }
+
+  /** A page under a longer key than any before is free. The key limit bounds their number. */
+  private boolean admitPage(PendingPage page, int maxPageCount) {
+    boolean longest = page.keyBytes() > longestKeyBytes;
+    longestKeyBytes = Math.max(longestKeyBytes, page.keyBytes());
+    return longest || ++pageCount <= maxPageCount;
   }
 
   private CompletableFuture<Void> checkPage(NamespacePath source, PendingPage page) {
@@ -82,27 +96,26 @@ final class PathLengthCheck {
         .thenAccept(
             read -> {
               for (NamedSlot named : read.slots()) {
-                int pathLength = page.pathLength() + 1 + named.getName().length();
-                if (pathLength > NamespacePath.MAX_PATH_CHARS) {
+                int keyBytes = page.keyBytes() + 1 + Utf8.encodedLength(named.getName());
+                if (keyBytes > NamespacePath.MAX_KEY_BYTES) {
                   throw new RequestException(
                       ErrorCode.INVALID_ARGUMENT,
-                      "The rename would make a path under "
+                      "The rename would make an object key under "
                           + source
                           + " longer than "
-                          + NamespacePath.MAX_PATH_CHARS
-                          + " characters");
+                          + NamespacePath.MAX_KEY_BYTES
+                          + " bytes");
                 }
                 if (named.getSlot().getEntry().hasDirectory()) {
                   pages.add(
                       new PendingPage(
                           named.getSlot().getEntry().getDirectory().getDirectoryId(),
-                          pathLength,
+                          keyBytes,
                           ""));
                 }
               }
               if (read.resumeAfter() != null) {
-                pages.add(
-                    new PendingPage(page.directoryId(), page.pathLength(), read.resumeAfter()));
+                pages.add(new PendingPage(page.directoryId(), page.keyBytes(), read.resumeAfter()));
               }
             });
   }

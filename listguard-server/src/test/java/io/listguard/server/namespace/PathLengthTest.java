@@ -7,8 +7,8 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames that nest a tree until its deepest path exceeds the limit. */
 class PathLengthTest extends NamespaceFixture<Services> {
@@ -18,23 +18,18 @@ class PathLengthTest extends NamespaceFixture<Services> {
     super(1);
   }
 
-  @Test
-  void renameUnderALongNameIsRefused() {
-    assertThat(nestPastLimit(1000)).hasMessageContaining("longer than 8192 characters");
-  }
-
-  @Test
-  @KnownIssue(id = "gateway 12", failure = "the last rename")
-  void renameUnderAShortNameIsRefused() {
-    assertThat(nestPastLimit(100)).as("the last rename").isNotNull();
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 1000})
+  void renamePastTheKeyLimitIsRefused(int nameLength) {
+    assertThat(nestPastLimit(nameLength)).hasMessageContaining("longer than 1024 bytes");
   }
 
   private Throwable nestPastLimit(int nameLength) {
     String destination = "/next/" + "n".repeat(nameLength);
     createDirectory("/tree");
     createDirectory("/next");
-    for (int length = destination.length();
-        length <= NamespacePath.MAX_PATH_CHARS;
+    for (int length = destination.length() - 1;
+        length <= NamespacePath.MAX_KEY_BYTES;
         length += nameLength + 1) {
       renamePath("/tree", destination);
       renamePath("/next", "/tree");

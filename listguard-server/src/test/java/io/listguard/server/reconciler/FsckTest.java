@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Finding;
+import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.index.coordinator.Transaction;
@@ -101,9 +102,21 @@ class FsckTest {
   @Test
   void lostStagingObjectAndLongKeyAreOnlyReported() {
     String name = "/" + "n".repeat(600);
-    fixture.createDirectory("/d");
-    fixture.putFile("/d" + name, "f");
-    fixture.renamePath("/d", name);
+    fixture.createDirectory(name);
+    fixture.putFile(name + "/f", "f");
+    // A rename leaves such an entry if its check of the keys misses it.
+    long directoryId = fixture.lookUp(NamespacePath.parse(name)).getDirectory().getDirectoryId();
+    var entry = fixture.lookUp(NamespacePath.parse(name + "/f"));
+    fixture.awaitCall(
+        node -> {
+          Transaction transaction = node.namespace().getIndex().beginTransaction();
+          var slot = new SlotKey(directoryId, name.substring(1));
+          transaction.clearSlot(new SlotKey(directoryId, "f"));
+          transaction.putEntry(slot, entry);
+          ReconcilerKeys.locateSlotTask(transaction, slot)
+              .put(transaction, SlotTask.getDefaultInstance());
+          return transaction.commit();
+        });
     fixture.bucket.deleteObject(fixture.explainPath(name + name).getObjectKey());
     fixture.world.runFor(ReconcilerFixture.LAG);
 

@@ -12,6 +12,7 @@ import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that follow from what a store can tell or do. */
@@ -57,14 +58,30 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K35", failure = PROBLEMS)
   void keyThatARenameMakesTooLongConverges() {
     fixture.putFile("/d/" + "f".repeat(600), "content");
+    assertLengtheningRenameConverges();
+  }
+
+  @Test
+  @KnownIssue(id = "K35", failure = PROBLEMS)
+  void unlistedKeyThatARenameMakesTooLongConverges() {
+    bucket.putObject("d/" + "f".repeat(600), "content");
+    assertLengtheningRenameConverges();
+  }
+
+  private void assertLengtheningRenameConverges() {
     String destination = "/" + "e".repeat(600);
     try {
       fixture.renamePath("/d", destination);
-    } catch (RequestException refusal) {
-      assertThat(refusal.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED);
+    } catch (CompletionException failure) {
+      assertThat(failure)
+          .cause()
+          .isInstanceOfSatisfying(
+              RequestException.class,
+              refusal ->
+                  assertThat(refusal.getCode())
+                      .isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.LIMIT_EXCEEDED));
     }
     assertThat(fixture.awaitIdle("/")).as(PROBLEMS).isEmpty();
   }
