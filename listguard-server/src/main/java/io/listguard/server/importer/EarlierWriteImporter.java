@@ -2,8 +2,13 @@ package io.listguard.server.importer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
@@ -15,7 +20,6 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.ImportTask;
-import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.KeySightings;
@@ -25,6 +29,7 @@ import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
@@ -44,6 +49,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +64,9 @@ import java.util.stream.Stream;
  * <p>Invariant: no object is added that a delete or rename has covered. Such an object has a slot,
  * an ownership row or a retained tombstone, or a pending prefix lock or purge is about to give it
  * one. They are read in the order in which an object passes through them.
+ *
+ * <p>If the directory has been renamed once since, the files are added under its new path. It has
+ * had only those two paths, so a removal within it has left its tombstone under one of them.
  */
 final class EarlierWriteImporter {
   private final ImportScanner scanner;
@@ -66,7 +75,11 @@ final class EarlierWriteImporter {
   private final RowFinder rowFinder;
   private final ReconcilerKeys rowKeys;
   private final StoredRow row;
+  private final ImportTask task;
+
+  /** That of the objects. */
   private final String prefix;
+
   private final long firstSecond;
   private final long lastSecond;
 
@@ -81,8 +94,8 @@ final class EarlierWriteImporter {
     index = scanner.index();
     rowFinder = scanner.rowFinder();
     rowKeys = scanner.rowKeys();
-    ImportTask task = row.parse(ImportTask.parser());
-    prefix = task.getPrefix();
+    task = row.parse(ImportTask.parser());
+    prefix = task.hasSource() ? task.getSource().getPrefix() : task.getPrefix();
     lastSecond =
         task.getCutoffEpochSecond() == 0
             ? task.getRequestEpochSecond()
@@ -132,16 +145,59 @@ final class EarlierWriteImporter {
     String key = object.key();
     long second = object.lastModified().getEpochSecond();
     return second >= firstSecond
+        && second > task.getSource().getRemovedEpochSecond()
         && second <= lastSecond
         && !key.endsWith("/")
         && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)
         && KeySightings.isPath(key)
-        && NamespacePath.parse("/" + key).getParent().getParent().getNames().stream()
+        && StoreProbe.isWithinKeyLimit(toCurrentKey(key))
+        && Stream.of(key, toCurrentKey(key))
+            .flatMap(
+                form -> NamespacePath.parse("/" + form).getParent().getParent().getNames().stream())
             .noneMatch(WorkRecorder::isTemporaryName);
   }
 
+  /** Returns the key, or prefix, that {@code key} has in the namespace. */
+  private String toCurrentKey(String key) {
+    return task.getPrefix() + key.substring(prefix.length());
+  }
+
   private CompletableFuture<List<ObjectSummary>> removeHidden(Collection<ObjectSummary> objects) {
-    return scanner.filter().filterObjects(objects, StoreFilter.LATEST_CUTOFF, /* since= */ 0);
+    return task.hasSource()
+        ? removeHiddenWithinDirectory(objects)
+        : scanner.filter().filterObjects(objects, StoreFilter.LATEST_CUTOFF, /* since= */ 0);
+  }
+
+  /** The tombstones of the directory's own paths, and of their ancestors, do not cover it now. */
+  private CompletableFuture<List<ObjectSummary>> removeHiddenWithinDirectory(
+      Collection<ObjectSummary> objects) {
+    SetMultimap<String, ObjectSummary> covered = LinkedHashMultimap.create();
+    for (ObjectSummary object : objects) {
+      ReconcilerKeys.getDirectoryPrefixes(object.key()).stream()
+          .filter(parent -> parent.length() > prefix.length())
+          .forEach(
+              parent ->
+                  List.of(parent, toCurrentKey(parent)).forEach(form -> covered.put(form, object)));
+      List.of(object.key(), toCurrentKey(object.key())).forEach(form -> covered.put(form, object));
+    }
+    var retained = new RetainedTombstones(index, rowFinder);
+    return retained
+        .findObjects(covered.keySet().stream().filter(key -> !key.endsWith("/")).toList())
+        .thenCombine(
+            retained.findPrefixes(
+                covered.keySet().stream().filter(key -> key.endsWith("/")).toList()),
+            (files, directories) -> {
+              Set<ObjectSummary> visible = new LinkedHashSet<>(objects);
+              for (var tombstone : Iterables.concat(files.entries(), directories.entries())) {
+                covered.get(tombstone.getKey()).stream()
+                    .filter(
+                        object ->
+                            object.lastModified().getEpochSecond()
+                                <= tombstone.getValue().getEpochSecond())
+                    .forEach(visible::remove);
+              }
+              return List.copyOf(visible);
+            });
   }
 
   private CompletableFuture<Void> importPage(List<ObjectSummary> objects, long since) {
@@ -163,6 +219,7 @@ final class EarlierWriteImporter {
 
   /** One transaction, which adds the objects of one directory and its missing ancestors. */
   private final class SiblingImport {
+    private final String parentPrefix;
     private final NamespacePath parentPath;
     private final List<ObjectSummary> objects;
     private final List<String> keys;
@@ -176,7 +233,8 @@ final class EarlierWriteImporter {
      * it.
      */
     SiblingImport(String parentPrefix, List<ObjectSummary> objects, long since, long timestamp) {
-      this.parentPath = NamespacePath.parse("/" + parentPrefix);
+      this.parentPrefix = parentPrefix;
+      this.parentPath = NamespacePath.parse("/" + toCurrentKey(parentPrefix));
       this.objects = objects;
       this.keys = Lists.transform(objects, ObjectSummary::key);
       this.since = since;
@@ -184,7 +242,8 @@ final class EarlierWriteImporter {
     }
 
     CompletableFuture<Void> run() {
-      return requireNoPendingRemoval()
+      return Futures.runAll(
+              ImmutableSet.of(parentPrefix, parentPath.toPrefix()), this::requireNoPendingRemoval)
           .thenCompose(unused -> rowFinder.findOwned(keys))
           .thenAccept(owned -> ownedKeys.addAll(owned.keySet()))
           .thenCompose(unused -> requireNoLaterDelete())
@@ -198,8 +257,7 @@ final class EarlierWriteImporter {
     }
 
     /** The tombstones of a directory that was deleted as empty are retained only by its purge. */
-    private CompletableFuture<Void> requireNoPendingRemoval() {
-      String parentPrefix = parentPath.toPrefix();
+    private CompletableFuture<Void> requireNoPendingRemoval(String parentPrefix) {
       return rowFinder
           .isPrefixLocked(parentPrefix)
           .thenCompose(
@@ -210,10 +268,10 @@ final class EarlierWriteImporter {
                     Table.DELETED_DIRECTORY.newKey(),
                     purges -> {
                       for (StoredRow purge : purges) {
-                        DirectoryTask task = purge.parse(DirectoryTask.parser());
+                        DirectoryTask purged = purge.parse(DirectoryTask.parser());
                         retryIf(
-                            Removals.isNonRecursive(task.getRemoval())
-                                && parentPrefix.startsWith(task.getPrefix()));
+                            Removals.isNonRecursive(purged.getRemoval())
+                                && parentPrefix.startsWith(purged.getPrefix()));
                       }
                       return completedFuture(true);
                     });
@@ -224,6 +282,7 @@ final class EarlierWriteImporter {
     private CompletableFuture<Void> requireNoLaterDelete() {
       List<RowAddress> addresses =
           keys.stream()
+              .flatMap(key -> Stream.of(key, toCurrentKey(key)).distinct())
               .flatMap(
                   key ->
                       Stream.of(
@@ -254,6 +313,9 @@ final class EarlierWriteImporter {
 
     private CompletableFuture<Void> readSlotsAndCommit(
         IndexedDirectory directory, List<ObjectSummary> visible) {
+      if (task.hasSource() && !isInRenamedDirectory(directory)) {
+        return completedFuture(null);
+      }
       List<String> missingNames =
           parentPath.getNames().subList(directory.pathIds().size(), parentPath.getNames().size());
       List<String> names =
@@ -282,6 +344,17 @@ final class EarlierWriteImporter {
               });
     }
 
+    /** Returns whether {@code directory} is at or under the task's, which has not moved again. */
+    private boolean isInRenamedDirectory(IndexedDirectory directory) {
+      int depth = directory.pathIds().indexOf(task.getDirectoryId()) + 1;
+      return depth > 0
+          && directory.pathEntries().stream()
+                  .limit(depth)
+                  .mapToLong(DirectoryEntry::getRenameToken)
+                  .sum()
+              == task.getSource().getPathToken();
+    }
+
     private Map<String, Entry> selectFiles(
         DirectoryView view, List<String> missingNames, List<ObjectSummary> visible) {
       Map<String, Entry> files = new LinkedHashMap<>();
@@ -295,10 +368,14 @@ final class EarlierWriteImporter {
             continue;
           }
           Entry.Builder file = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
-          // The renames that brought the directory to this path did not move the object.
-          long renameSecond = view.directory().getRenameDates().findLastRename(file.build());
-          retryIf(renameSecond >= scanner.clock().estimateTime().earliestSecond());
-          file.getFileBuilder().setReturnedEpochSecond(renameSecond);
+          if (task.hasSource()) {
+            file.getFileBuilder().setRenameEpochSecond(task.getSource().getRenameEpochSecond());
+          } else {
+            // The renames that brought the directory to this path did not move the object.
+            long renameSecond = view.directory().getRenameDates().findLastRename(file.build());
+            retryIf(renameSecond >= scanner.clock().estimateTime().earliestSecond());
+            file.getFileBuilder().setReturnedEpochSecond(renameSecond);
+          }
           files.put(name, file.build());
           rowKeys.locateOwnershipRow(object.key()).requireAbsent(transaction);
         }
@@ -346,17 +423,16 @@ final class EarlierWriteImporter {
           .thenCompose(
               unused -> {
                 // The LIST need not show that the producer has deleted or replaced an object.
-                SlotTask check =
-                    scanner
-                        .recorder()
-                        .createSlotTask(scanner.recorder().config().getVisibilityDelay())
-                        .setSuspectVersion(DirectChanges.UNCHECKED_VERSION)
-                        .build();
-                for (String name : files.keySet()) {
-                  var slot = new SlotKey(directoryId, name);
-                  transaction.requireMerged(slot, false);
-                  ReconcilerKeys.locateSlotTask(transaction, slot).put(transaction, check);
-                }
+                files.forEach(
+                    (name, file) -> {
+                      var slot = new SlotKey(directoryId, name);
+                      transaction.requireMerged(slot, false);
+                      ReconcilerKeys.locateSlotTask(transaction, slot)
+                          .put(
+                              transaction,
+                              DeleteWatcher.createTask(
+                                  scanner.recorder(), file, view.directory().pathToken()));
+                    });
                 return transaction.commit();
               })
           .thenRun(

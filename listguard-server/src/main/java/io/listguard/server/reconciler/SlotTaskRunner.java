@@ -13,6 +13,7 @@ import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.importer.DeleteWatcher;
 import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.Layout;
@@ -149,10 +150,13 @@ record SlotTaskRunner(
     List<PendingSlot> tombstones = new ArrayList<>();
     List<PendingSlot> filesToCopy = new ArrayList<>();
     List<PendingSlot> suspects = new ArrayList<>();
+    List<PendingSlot> watched = new ArrayList<>();
     for (PendingSlot pending : tasks) {
       Slot slot = view.getSlot(pending.name());
       if (slot.hasTombstone()) {
         tombstones.add(pending);
+      } else if (DeleteWatcher.isWatched(view, pending)) {
+        watched.add(pending);
       } else if (DirectoryView.needsCopy(slot.getEntry(), view.prefix() + pending.name())) {
         filesToCopy.add(pending);
       } else if (slot.getEntry().hasFile()
@@ -169,6 +173,7 @@ record SlotTaskRunner(
         CompletableFuture.allOf(
             pruner.pruneTombstones(view, tombstones, changes),
             relocator.relocateFiles(view, filesToCopy, changes),
+            new DeleteWatcher(directChanges).checkFiles(view, watched, changes),
             directChanges.checkSuspects(view, suspects, changes)));
   }
 }

@@ -168,12 +168,14 @@ class AdjacentDirectWriteTest {
     assertThat(listFilesWhenIdle()).containsExactly("output/first", "staging/first");
   }
 
-  @Test
-  @KnownIssue(id = "review-c 2", failure = "files after the producer's delete")
-  void newDirectoryNeverListsAnEarlierWriteAfterItsProducerDeletedIt() {
+  /** The import follows the write by 11 to 13 s, and the store shows the delete after 8 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 8, 10, 12})
+  void newDirectoryNeverListsAnEarlierWriteAfterItsProducerDeletedIt(int delaySeconds) {
     bucket.putObject("staging/day/attempt", "second job");
-    world.await(client.createDirectoryAsync("/staging/day"));
-    world.runFor(LAG);
+    CompletableFuture<Void> created = client.createDirectoryAsync("/staging/day");
+    world.runFor(Duration.ofSeconds(delaySeconds));
+    world.await(created);
     bucket.deleteObject("staging/day/attempt");
     world.runFor(LAG.plusSeconds(2));
 
@@ -221,6 +223,9 @@ class AdjacentDirectWriteTest {
     world.await(client.renameAsync("/staging/day", "/output"));
 
     assertThat(listFilesWhenIdle()).as("the earlier write").contains("output/direct");
+    assertThat(bucket.getContents())
+        .containsEntry("output/direct", "second job")
+        .doesNotContainKey("staging/day/direct");
   }
 
   @Test
