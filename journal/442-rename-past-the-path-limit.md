@@ -14,6 +14,6 @@ K35 was a documented limit: a file whose key passes 1,024 bytes never reaches th
 - For the index it would be possible, by reading the whole subtree and excluding its writers meanwhile. A rename of any size would then no longer fit a call's timeout. That was not built.
 
 **Tests.** `PathLengthTest.renamePastTheKeyLimitIsRefused` and `StoreLimitsTest.keyThatARenameMakesTooLongConverges` failed without the fix. `unlistedKeyThatARenameMakesTooLongConverges` is expected to fail.
-Two tests of long keys got theirs by a rename that is now refused. `FsckTest` now writes the entry, and `GatewayRequestsIT` renames a merged directory.
+Three tests of long keys got theirs by a rename that is now refused. `FsckTest` now moves the entries itself, and `GatewayRequestsIT` renames a merged directory.
 
 **Cost.** One more read for a lengthening rename of a file, and for a directory the pages above, one at a time; not timed. A rename that used to leave such a file readable at its staging key is refused.

@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
@@ -12,6 +13,7 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
+import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
@@ -40,6 +42,32 @@ class FsckTest {
                     + finding.getKey().getPath()
                     + (finding.getValue() ? " repaired" : ""))
         .toList();
+  }
+
+  /** Leaves the entry of a rename whose check of the key limit has missed a long key. */
+  private void moveEntry(String source, String destination) {
+    Entry entry = fixture.lookUp(NamespacePath.parse(source));
+    SlotKey sourceSlot = resolveSlot(source);
+    SlotKey slot = resolveSlot(destination);
+    fixture.awaitCall(
+        node -> {
+          Transaction transaction = node.namespace().getIndex().beginTransaction();
+          transaction.clearSlot(sourceSlot);
+          transaction.putEntry(slot, entry);
+          ReconcilerKeys.locateSlotTask(transaction, slot)
+              .put(transaction, SlotTask.getDefaultInstance());
+          if (entry.hasDirectory()) {
+            transaction.recordInvalidation(entry.getDirectory().getDirectoryId());
+            PathResolver.putLink(transaction, entry.getDirectory().getDirectoryId(), slot);
+          }
+          return transaction.commit();
+        });
+  }
+
+  private SlotKey resolveSlot(String path) {
+    return new SlotKey(
+        fixture.resolveTarget(path).getParent().getDirectoryId(),
+        NamespacePath.parse(path).getName());
   }
 
   private void deleteRow(Function<Transaction, RowAddress> locator) {
@@ -104,19 +132,7 @@ class FsckTest {
     String name = "/" + "n".repeat(600);
     fixture.createDirectory(name);
     fixture.putFile(name + "/f", "f");
-    // A rename leaves such an entry if its check of the keys misses it.
-    long directoryId = fixture.lookUp(NamespacePath.parse(name)).getDirectory().getDirectoryId();
-    var entry = fixture.lookUp(NamespacePath.parse(name + "/f"));
-    fixture.awaitCall(
-        node -> {
-          Transaction transaction = node.namespace().getIndex().beginTransaction();
-          var slot = new SlotKey(directoryId, name.substring(1));
-          transaction.clearSlot(new SlotKey(directoryId, "f"));
-          transaction.putEntry(slot, entry);
-          ReconcilerKeys.locateSlotTask(transaction, slot)
-              .put(transaction, SlotTask.getDefaultInstance());
-          return transaction.commit();
-        });
+    moveEntry(name + "/f", name + name);
     fixture.bucket.deleteObject(fixture.explainPath(name + name).getObjectKey());
     fixture.world.runFor(ReconcilerFixture.LAG);
 
@@ -243,7 +259,7 @@ class FsckTest {
     fixture.putFile(path, "f");
     while (path.length() <= NamespacePath.MAX_PATH_CHARS + name.length()) {
       fixture.createDirectory("/next");
-      fixture.renamePath("/tree", "/next" + name);
+      moveEntry("/tree", "/next" + name);
       fixture.renamePath("/next", "/tree");
       path = path.replace("/tree", "/tree" + name);
     }
