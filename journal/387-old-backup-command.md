@@ -11,5 +11,7 @@ as those of version 1 do. Its retained tombstones cannot be recovered.
 
 **Tests.** `RestoreTest.aCommandOfWireVersionTwoIsRefused` and `aFileWithoutRowPagesRestoresNoDeletedFile`. **Cost.** The command must be upgraded with the nodes.
 
-**Open (P98).** The upgrade notes promise that the clients of 0.1.0 keep working. The nodes could chain the pages of rows to the root's pages, which that command follows. But a complete backup also needs a scan
-before the snapshot, and a wait for imports that is longer than one request. That was not built, and `aCommandOfWireVersionTwoKeepsWorking` is marked as expected to fail.
+**Open (P98).** The upgrade notes promise that the clients of 0.1.0 keep working. An attempt chained the pages of rows before the root's first page, which that command follows, and ran the restore tests with the backup writer of 0.1.0.
+The backups were accepted and wrong. In `aRemovalDuringTheBackupDoesNotUncoverWhatAnEarlierOneHid` a hidden object was listed, and one of the 40 runs of `RestoreModelTest` restored a wrong date.
+A complete backup needs a scan before its snapshot, and that command asks for the snapshot first. Its `restore` decides every entry itself, with the bugs that were fixed since, and reads only format version 1.
+The refusal stays, and `aCommandOfWireVersionTwoKeepsWorking` is marked as expected to fail.
