@@ -5,6 +5,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.format.DirectoryIds;
 import java.util.List;
 
@@ -75,9 +76,39 @@ public record IndexedDirectory(
     return inherited == StoreRecords.NO_CUTOFF ? second : inherited;
   }
 
-  /** See {@link RenameDates#findFirstRename}. */
+  /**
+   * As {@link RenameDates#findFirstRename}, but a rename does not count if the directory has left
+   * the key of {@code file} again since.
+   */
   public long getRenameSecond(Entry file) {
-    return getRenameDates().findFirstRename(file);
+    long firstSecond = getRenameDates().findFirstRename(file);
+    FileEntry object = file.getFile();
+    String key = object.getObjectKey();
+    boolean hasBackingKey =
+        firstSecond != 0
+            && (object.getRenameEpochSecond() == 0 || object.getRollbackEpochSecond() != 0)
+            && key.startsWith(getBackingPrefix())
+            && key.indexOf('/', getBackingPrefix().length()) < 0;
+    return hasBackingKey ? Math.max(firstSecond, getDepartureSecond()) : firstSecond;
+  }
+
+  /** Returns the date of the last rename that took the directory from its backing prefix, or 0. */
+  public long getDepartureSecond() {
+    long departureSecond = 0;
+    long lastRenameSecond = 0;
+    String relativePrefix = "";
+    for (int i = pathEntries.size() - 1; i >= 0; i--) {
+      DirectoryEntry directory = pathEntries.get(i);
+      // An ancestor's departure counts only if the path below it has not changed since.
+      if (directory.getDepartureEpochSecond() > lastRenameSecond
+          && getBackingPrefix().equals(directory.getBackingPrefix() + relativePrefix)) {
+        departureSecond = directory.getDepartureEpochSecond();
+      }
+      lastRenameSecond =
+          directory.getRenameEpochSecondsList().stream().reduce(lastRenameSecond, Math::max);
+      relativePrefix = path.getNames().get(i) + "/" + relativePrefix;
+    }
+    return departureSecond;
   }
 
   public RenameDates getRenameDates() {

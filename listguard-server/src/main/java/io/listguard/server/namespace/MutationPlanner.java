@@ -337,7 +337,7 @@ final class MutationPlanner {
       PathResolver.putLink(transaction, recordMove(entry), destination.toSlotKey());
       removedDirectories.add(source.toPath());
     }
-    Entry moved = markRenamed(source, entry, removal.getLatestEpochSecond());
+    Entry moved = markRenamed(source, destination, entry, removal.getLatestEpochSecond());
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);
     listener.recordChange(
@@ -349,7 +349,7 @@ final class MutationPlanner {
   }
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */
-  private Entry markRenamed(Position source, Entry entry, long second) {
+  private Entry markRenamed(Position source, Position destination, Entry entry, long second) {
     Entry.Builder renamed = entry.toBuilder().setRenameTimeMillis(timeMillis);
     if (entry.hasDirectory()) {
       DirectoryEntry.Builder directory = renamed.getDirectoryBuilder();
@@ -366,6 +366,10 @@ final class MutationPlanner {
       if (DirectoryIds.isBacked(directory.getDirectoryId())) {
         directory.setCutoffEpochSecond(
             source.parent().getCutoffAfterRemoval(entry.getDirectory(), second));
+        directory.setDepartureEpochSecond(
+            source.toPath().toPrefix().equals(directory.getBackingPrefix())
+                ? second
+                : source.parent().resolveChild(source.name(), entry).getDepartureSecond());
       }
     } else {
       long earlier =
@@ -375,6 +379,7 @@ final class MutationPlanner {
       renamed
           .getFileBuilder()
           .setRenameEpochSecond(earlier == 0 ? second : earlier)
+          .setRollbackEpochSecond(destination.hasKey(entry.getFile().getObjectKey()) ? second : 0)
           .clearArrivalTimestamp();
     }
     return renamed.build();

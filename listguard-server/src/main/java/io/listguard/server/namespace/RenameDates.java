@@ -37,10 +37,12 @@ public record RenameDates(List<Long> seconds) {
    */
   public long findFirstRename(Entry file) {
     long ownSecond = file.getFile().getRenameEpochSecond();
-    return ownSecond != 0
-        ? ownSecond
-        : findFirstRename(
-            Math.max(StoreView.getObjectSecond(file), file.getFile().getReturnedEpochSecond() + 1));
+    if (ownSecond == 0) {
+      return findFirstRename(
+          Math.max(StoreView.getObjectSecond(file), file.getFile().getReturnedEpochSecond() + 1));
+    }
+    long rollbackSecond = file.getFile().getRollbackEpochSecond();
+    return rollbackSecond == 0 ? ownSecond : Math.max(ownSecond, findFirstRename(rollbackSecond));
   }
 
   /** Returns the latest date among these and that of {@code file}, a child. */

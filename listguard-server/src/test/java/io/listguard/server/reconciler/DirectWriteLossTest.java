@@ -314,16 +314,49 @@ class DirectWriteLossTest {
     assertThat(bucket.getControl().listTruth("many/").size()).isZero();
   }
 
-  @Test
-  @KnownIssue(id = "core-b 5", failure = "the renamed file")
-  void renameSoonAfterARollbackTakesAnEarlierOverwrite() {
-    fixture.renamePath("/d", "/e");
-    fixture.renamePath("/e", "/d");
+  private void addSubdirectory(boolean imported) {
+    bucket.putObject("d/sub/f", "old");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    if (imported) {
+      fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
+      fixture.awaitIdle("/d");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, /d, /d, c/sub/f",
+    "true, /d, /d, c/sub/f",
+    "true, /d/sub, /d, c/sub/f",
+    "false, /d, /d/sub, c/f",
+    "false, /d/sub/f, /d, c/sub/f"
+  })
+  void renameSoonAfterARollbackTakesAnEarlierOverwrite(
+      boolean imported, String returnedPath, String source, String newKey) {
+    addSubdirectory(imported);
+    fixture.renamePath(returnedPath, "/e");
+    fixture.renamePath("/e", returnedPath);
     fixture.world.runFor(Duration.ofSeconds(3));
-    bucket.putObject("d/f", "new");
-    fixture.renamePath("/d", "/c");
+    bucket.putObject("d/sub/f", "new");
+    fixture.renamePath(source, "/c");
     fixture.world.runFor(LAG.multipliedBy(15));
 
-    assertThat(bucket.getContents().get("c/f")).as("the renamed file").isEqualTo("new");
+    assertThat(bucket.getContents().get(newKey)).as("the renamed file").isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/d/sub, /c/sub", "/d/sub/f, /c/sub/f"})
+  void returnUnderARenamedDirectoryTakesNoLaterWrite(String source, String destination) {
+    addSubdirectory(/* imported= */ true);
+    fixture.renamePath(source, "/d/other");
+    fixture.world.runFor(Duration.ofSeconds(3));
+    bucket.putObject("d/sub/f", "new");
+    fixture.renamePath("/d", "/c");
+    fixture.renamePath("/c/other", destination);
+    fixture.world.runFor(LAG.multipliedBy(15));
+
+    assertThat(bucket.getContents())
+        .containsEntry("c/sub/f", "old")
+        .containsEntry("d/sub/f", "new");
   }
 }

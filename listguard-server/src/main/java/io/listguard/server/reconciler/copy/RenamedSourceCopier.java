@@ -254,7 +254,9 @@ public record RenamedSourceCopier(
                               object ->
                                   new FallbackCopier.Source(
                                       StoreView.toFile(object, ObjectMetadata.EMPTY),
-                                      directory.getCutoffSecond()))
+                                      Math.max(
+                                          directory.getCutoffSecond(),
+                                          directory.getDepartureSecond())))
                           .toList())
                   .thenApply(unused -> true));
     }
