@@ -4,7 +4,7 @@
 
 - The copy expired, or met a cached 404.
 - The LIST of the renamed directory failed.
-- A producer had overwritten the file long before the rename, but its entry still had the old ETag, so the copy got a 412.
+- A producer had overwritten the file long before the rename, but its entry still had the old ETag, so the copy got a 412. Another tester then showed that on real processes (core-c 3).
 
 **Cause.** Each copy had one attempt, and its result was ignored.
 

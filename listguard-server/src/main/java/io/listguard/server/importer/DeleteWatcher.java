@@ -96,7 +96,7 @@ public record DeleteWatcher(DirectChanges directChanges) {
           transaction -> {
             pending.row().delete(transaction);
             view.requireUnchanged(transaction, pending.name());
-            directChanges.applyChange(transaction, view, pending.name(), slot, /* object= */ null);
+            directChanges.applyChange(transaction, view, pending.name(), /* object= */ null);
           });
     }
   }

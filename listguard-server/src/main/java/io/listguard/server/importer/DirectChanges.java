@@ -3,6 +3,7 @@ package io.listguard.server.importer;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
@@ -35,6 +36,8 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.KeyAbsence;
+import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
@@ -45,6 +48,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -145,52 +149,96 @@ public record DirectChanges(
         && object.etag().equals(StoreView.getObjectEtag(slot.getEntry().getFile()));
   }
 
-  /** Makes the second check, or the first for a task that is not marked as a suspect's. */
+  /**
+   * Makes the second check, or the first for a task that is not marked as a suspect's.
+   *
+   * @param restorer gets the files that were renamed back, and whose bytes only a fallback copy has
+   */
   public CompletableFuture<Void> checkSuspects(
-      DirectoryView view, List<PendingSlot> suspects, ChangeBatch changes) {
+      DirectoryView view,
+      List<PendingSlot> suspects,
+      ChangeBatch changes,
+      Function<List<PendingSlot>, CompletableFuture<Void>> restorer) {
     List<String> keys = Lists.transform(suspects, suspect -> view.prefix() + suspect.name());
     return probe
         .observeNames(view.prefix(), keys)
         .thenCompose(listed -> probe.addUnlisted(listed, keys))
         .thenCompose(
-            observation -> {
-              List<PendingSlot> changed = new ArrayList<>();
-              List<ObjectSummary> replacements = new ArrayList<>();
-              List<PendingSlot> returned = new ArrayList<>();
-              for (PendingSlot suspect : suspects) {
-                ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
-                Slot slot = view.getSlot(suspect.name());
-                if (matchesEntry(object, slot)
-                    && view.directory().getRenameSecond(slot.getEntry()) != 0) {
-                  returned.add(suspect);
-                } else if (object == null
-                    || matchesEntry(object, slot)
-                    || predatesEntry(object, slot)
-                    // It left the key with the file, so the key's tombstones are not its own.
-                    || object.lastModified().getEpochSecond()
-                        <= view.directory().getRenameSecond(slot.getEntry())) {
-                  resolveSuspect(view, suspect, object, observation, changes);
-                } else {
-                  changed.add(suspect);
-                  replacements.add(object);
-                }
-              }
-              // A replacement may have been deleted while the file had another path.
-              return filter
-                  .filterObjects(replacements, StoreRecords.NO_CUTOFF, /* since= */ 0)
-                  .thenApply(visible -> Maps.uniqueIndex(visible, ObjectSummary::key))
-                  .thenAccept(
-                      visible ->
-                          changed.forEach(
-                              suspect ->
-                                  resolveSuspect(
-                                      view,
-                                      suspect,
-                                      visible.get(view.prefix() + suspect.name()),
-                                      observation,
-                                      changes)))
-                  .thenCompose(unused -> recordReturns(view, returned, changes));
-            });
+            observation ->
+                findPreservedNames(
+                        view, Lists.transform(suspects, PendingSlot::name), observation.objects())
+                    .thenCompose(
+                        names -> {
+                          Multimap<Boolean, PendingSlot> byPreservation =
+                              Multimaps.index(suspects, suspect -> names.contains(suspect.name()));
+                          return CompletableFuture.allOf(
+                              restorer.apply(List.copyOf(byPreservation.get(true))),
+                              resolveSuspects(
+                                  view, byPreservation.get(false), observation, changes));
+                        }));
+  }
+
+  /**
+   * Returns those of the renamed files {@code names} that have a fallback copy, and whose keys have
+   * no version of theirs in {@code objects}.
+   */
+  public CompletableFuture<Set<String>> findPreservedNames(
+      DirectoryView view, Collection<String> names, Map<String, ObjectSummary> objects) {
+    return findFallbackCopies(
+            view,
+            Collections2.filter(
+                names,
+                name -> {
+                  Slot slot = view.getSlot(name);
+                  ObjectSummary object = objects.get(slot.getEntry().getFile().getObjectKey());
+                  return view.directory().getRenameSecond(slot.getEntry()) != 0
+                      && (object == null
+                          || (!matchesEntry(object, slot)
+                              && wasWrittenWithoutFile(view, name, object)));
+                }))
+        .thenApply(Map::keySet);
+  }
+
+  private CompletableFuture<Void> resolveSuspects(
+      DirectoryView view,
+      Collection<PendingSlot> suspects,
+      StoreProbe.Observation observation,
+      ChangeBatch changes) {
+    List<PendingSlot> changed = new ArrayList<>();
+    List<ObjectSummary> replacements = new ArrayList<>();
+    List<PendingSlot> returned = new ArrayList<>();
+    for (PendingSlot suspect : suspects) {
+      ObjectSummary object = observation.objects().get(view.prefix() + suspect.name());
+      Slot slot = view.getSlot(suspect.name());
+      if (matchesEntry(object, slot) && view.directory().getRenameSecond(slot.getEntry()) != 0) {
+        returned.add(suspect);
+      } else if (object == null
+          || matchesEntry(object, slot)
+          || predatesEntry(object, slot)
+          // It left the key with the file, so the key's tombstones are not its own.
+          || (view.directory().getRenameSecond(slot.getEntry()) != 0
+              && !followsRename(view, suspect.name(), object))) {
+        resolveSuspect(view, suspect, object, observation, changes);
+      } else {
+        changed.add(suspect);
+        replacements.add(object);
+      }
+    }
+    // A replacement may have been deleted while the file had another path.
+    return filter
+        .filterObjects(replacements, StoreRecords.NO_CUTOFF, /* since= */ 0)
+        .thenApply(visible -> Maps.uniqueIndex(visible, ObjectSummary::key))
+        .thenAccept(
+            visible ->
+                changed.forEach(
+                    suspect ->
+                        resolveSuspect(
+                            view,
+                            suspect,
+                            visible.get(view.prefix() + suspect.name()),
+                            observation,
+                            changes)))
+        .thenCompose(unused -> recordReturns(view, returned, changes));
   }
 
   /**
@@ -251,7 +299,7 @@ public record DirectChanges(
           transaction -> {
             suspect.row().delete(transaction);
             view.requireUnchanged(transaction, suspect.name());
-            applyChange(transaction, view, suspect.name(), slot, object);
+            applyChange(transaction, view, suspect.name(), object);
             if (object == null && observation.contains(view.prefix() + suspect.name() + "/")) {
               repeatImport(transaction, view);
             }
@@ -322,8 +370,7 @@ public record DirectChanges(
                           for (String name : siblings.getValue()) {
                             ObjectSummary object =
                                 observation.objects().get(getSourceKey.apply(name));
-                            Slot slot = view.getSlot(name);
-                            if (object != null && !followsRename(view, slot, object)) {
+                            if (object != null && !followsRename(view, name, object)) {
                               sources.put(name, object);
                             }
                           }
@@ -370,7 +417,8 @@ public record DirectChanges(
                       FallbackCopies.selectForFile(
                               copies.get(entry.getFile().getObjectKey()),
                               entry,
-                              view.directory().getRenameSecond(entry))
+                              view.directory().getRenameSecond(entry),
+                              findAbsence(view, name))
                           .ifPresent(copy -> selected.put(name, copy)));
               return selected;
             });
@@ -415,31 +463,48 @@ public record DirectChanges(
         && second <= copy.getCutoffEpochSecond();
   }
 
-  /** Returns whether {@code object} was written at the old key of a file after its rename. */
-  private static boolean followsRename(DirectoryView view, Slot slot, ObjectSummary object) {
-    long renameSecond = view.directory().getRenameSecond(slot.getEntry());
-    return renameSecond != 0 && object.lastModified().getEpochSecond() > renameSecond;
+  /**
+   * Returns whether {@code object} was written at the key of a file after a rename took it away.
+   */
+  private static boolean followsRename(DirectoryView view, String name, ObjectSummary object) {
+    long renameSecond = view.directory().getRenameSecond(view.getSlot(name).getEntry());
+    long second = object.lastModified().getEpochSecond();
+    return renameSecond != 0 && (second > renameSecond || findAbsence(view, name).contains(second));
+  }
+
+  /** As {@link #followsRename}, but not if the file had returned to its key by then. */
+  private static boolean wasWrittenWithoutFile(
+      DirectoryView view, String name, ObjectSummary object) {
+    return DirectoryView.needsCopy(view.getSlot(name).getEntry(), view.prefix() + name)
+        ? followsRename(view, name, object)
+        : findAbsence(view, name).contains(object.lastModified().getEpochSecond());
+  }
+
+  private static KeyAbsence findAbsence(DirectoryView view, String name) {
+    return KeyAbsence.find(new Position(view.directory(), name), view.getSlot(name).getEntry());
   }
 
   /**
-   * Makes the file {@code name}, whose slot holds {@code current}, follow its object's key, which
-   * has {@code object} or nothing. A renamed file whose old key was written again has lost its
-   * bytes.
+   * Makes the file {@code name} follow its object's key, which has {@code object} or nothing. A
+   * renamed file whose old key was written again has lost its bytes.
    */
   public void applyChange(
-      Transaction transaction,
-      DirectoryView view,
-      String name,
-      Slot current,
-      @Nullable ObjectSummary object) {
+      Transaction transaction, DirectoryView view, String name, @Nullable ObjectSummary object) {
+    Slot current = view.getSlot(name);
     SlotKey slot = view.getSlotKey(name);
     FileEntry file = current.getEntry().getFile();
     boolean renamed = !file.getObjectKey().equals(view.prefix() + name);
-    if (object != null && !(renamed && followsRename(view, current, object))) {
+    if (object != null && !(renamed && followsRename(view, name, object))) {
       Entry.Builder entry = StoreView.toFile(object, ObjectMetadata.EMPTY).toBuilder();
-      entry
-          .getFileBuilder()
-          .setRenameEpochSecond(renamed ? view.directory().getRenameSecond(current.getEntry()) : 0);
+      long renameSecond = view.directory().getRenameSecond(current.getEntry());
+      if (renameSecond != 0 && !followsRename(view, name, object)) {
+        KeyAbsence absence = findAbsence(view, name);
+        absence.writeTo(entry.getFileBuilder());
+        entry
+            .getFileBuilder()
+            .setRenameEpochSecond(renameSecond)
+            .setRollbackEpochSecond(renamed ? 0 : Math.max(renameSecond, absence.endSecond()));
+      }
       transaction.putEntry(slot, entry.build());
     } else {
       if (view.merged()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -290,6 +291,12 @@ public record PageChecker(
                         .toList();
                 return new PendingCopyFinder(rowFinder, probe)
                     .findCopiedNames(view, changed)
+                    .thenCombine(
+                        directChanges.findPreservedNames(
+                            view.withSlots(changed),
+                            Lists.transform(changed, NamedSlot::getName),
+                            observation.objects()),
+                        Sets::union)
                     .thenAccept(
                         copiedNames ->
                             changed.stream()
@@ -310,7 +317,7 @@ public record PageChecker(
                   && (object == null || !DirectChanges.predatesEntry(object, file.getSlot()))
               ? transaction ->
                   directChanges.applyChange(
-                      transaction, view, file.getName(), file.getSlot(), object)
+                      transaction, view.withSlots(List.of(file)), file.getName(), object)
               : null);
     }
 

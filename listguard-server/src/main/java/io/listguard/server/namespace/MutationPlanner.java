@@ -366,12 +366,15 @@ final class MutationPlanner {
       if (DirectoryIds.isBacked(directory.getDirectoryId())) {
         directory.setCutoffEpochSecond(
             source.parent().getCutoffAfterRemoval(entry.getDirectory(), second));
-        directory.setDepartureEpochSecond(
+        IndexedDirectory before = source.parent().resolveChild(source.name(), entry);
+        // A departure in the second of the return covers no further write.
+        boolean departs =
             source.toPath().toPrefix().equals(directory.getBackingPrefix())
-                ? second
-                : source.parent().resolveChild(source.name(), entry).getDepartureSecond());
+                && before.getRenameDates().findFirstRename(second) == 0;
+        directory.setDepartureEpochSecond(departs ? second : before.getDepartureSecond());
       }
     } else {
+      KeyAbsence.find(source, entry).writeTo(renamed.getFileBuilder());
       long earlier =
           source.hasKey(entry.getFile().getObjectKey())
               ? 0

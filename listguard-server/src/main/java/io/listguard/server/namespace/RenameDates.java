@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The store's dates of the last renames that changed a directory's path.
+ * The store's dates of the first and the last renames that changed a directory's path.
  *
  * @param seconds ascending; each is the latest date that its rename covers
  */
@@ -28,7 +28,10 @@ public record RenameDates(List<Long> seconds) {
     List<Long> all =
         Stream.concat(seconds.stream(), candidates.stream().filter(second -> second > last))
             .toList();
-    return new RenameDates(all.subList(Math.max(0, all.size() - MAX_COUNT), all.size()));
+    return new RenameDates(
+        Stream.concat(
+                all.stream().limit(1), all.stream().skip(1 + Math.max(0, all.size() - MAX_COUNT)))
+            .toList());
   }
 
   /**
@@ -47,11 +50,23 @@ public record RenameDates(List<Long> seconds) {
 
   /** Returns the latest date among these and that of {@code file}, a child. */
   public long findLastRename(Entry file) {
-    return seconds.stream().reduce(file.getFile().getRenameEpochSecond(), Math::max);
+    return seconds.stream()
+        .reduce(
+            Math.max(
+                file.getFile().getRenameEpochSecond(), file.getFile().getRollbackEpochSecond()),
+            Math::max);
   }
 
-  /** Returns the date of the first rename that covers an object of {@code objectSecond}, or 0. */
+  /**
+   * Returns the date of the first rename that covers an object of {@code objectSecond}, or 0. If
+   * that date may have been dropped, it returns {@code objectSecond}, which covers no later write.
+   */
   public long findFirstRename(long objectSecond) {
+    if (seconds.size() == MAX_COUNT
+        && seconds.get(0) < objectSecond
+        && objectSecond <= seconds.get(1)) {
+      return objectSecond;
+    }
     return seconds.stream().filter(second -> second >= objectSecond).findFirst().orElse(0L);
   }
 }

@@ -174,6 +174,7 @@ record SlotTaskRunner(
             pruner.pruneTombstones(view, tombstones, changes),
             relocator.relocateFiles(view, filesToCopy, changes),
             new DeleteWatcher(directChanges).checkFiles(view, watched, changes),
-            directChanges.checkSuspects(view, suspects, changes)));
+            directChanges.checkSuspects(
+                view, suspects, changes, files -> relocator.restoreFiles(view, files))));
   }
 }

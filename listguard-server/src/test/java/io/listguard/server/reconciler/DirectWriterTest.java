@@ -324,9 +324,13 @@ class DirectWriterTest {
         .containsEntry("producer", "direct");
   }
 
-  @Test
-  void fileThatIsRenamedBackFollowsNoDeletedObject() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatIsRenamedBackFollowsNoDeletedObject(boolean hasFallbackCopy) {
     addObjects("d/f", "d/g");
+    String original = bucket.getContents().get("d/f");
+    fixture.isRejected =
+        (methodName, argument) -> !hasFallbackCopy && methodName.equals("copyObject");
     fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/d"));
     fixture.awaitIdle("/d");
     fixture.renamePath("/d", "/e");
@@ -336,7 +340,12 @@ class DirectWriterTest {
     fixture.renamePath("/e", "/d");
     fixture.awaitIdle("/");
 
-    assertThat(fixture.listKeys()).containsExactly("d/", "d/g");
+    if (hasFallbackCopy) {
+      assertThat(fixture.listKeys()).containsExactly("d/", "d/f", "d/g");
+      assertThat(fixture.readFile("/d/f")).isEqualTo(original);
+    } else {
+      assertThat(fixture.listKeys()).containsExactly("d/", "d/g");
+    }
     assertThat(bucket.getContents()).containsEntry("d/f", "deleted");
   }
 

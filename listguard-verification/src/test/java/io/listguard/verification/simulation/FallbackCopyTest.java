@@ -15,8 +15,10 @@ import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.server.inspection.Fsck;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.testing.KnownIssue;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -179,6 +181,19 @@ class FallbackCopyTest {
     renamePath("/staging", "/output");
 
     assertConvergesTo(Map.of());
+  }
+
+  /** The store answers as in {@link #renamedFileSurvivesAnOverwriteOfItsOldKey}. */
+  @Test
+  @KnownIssue(id = "core-c 4", failure = CONTENTS)
+  void objectThatWasDeletedBeforeTheRenameStaysDeletedAfterARewrite() {
+    setLag(LAG);
+    bucket.deleteObject("staging/day/part");
+    renamePath("/staging", "/output");
+    setLag(Duration.ZERO);
+    bucket.putObject("staging/day/part", "second job");
+
+    assertConvergesTo(Map.of("staging/day/part", "second job"));
   }
 
   @Test
@@ -368,5 +383,71 @@ class FallbackCopyTest {
     bucket.putObject("staging/day/part", "third job");
 
     assertConvergesTo(Map.of(newKey, "second job", "staging/day/part", "third job"));
+  }
+
+  private void changeOldKey(boolean overwritten) {
+    if (overwritten) {
+      bucket.putObject("staging/day/part", "second job");
+    } else {
+      bucket.deleteObject("staging/day/part");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairKeepsAFileThatHasAFallbackCopy(boolean overwritten) throws IOException {
+    renamePath("/staging/day/part", "/_temporary");
+    changeOldKey(overwritten);
+    new Fsck(
+            request -> world.await(client.sendOverlayAsync(request, Duration.ofMinutes(1))),
+            world::runFor,
+            progress -> {})
+        .checkSubtree("/", /* repair= */ true);
+
+    assertThat(listFiles("/")).contains("_temporary");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, /staging/day/part, false, false",
+    "false, /staging/day/part, true, false",
+    "false, /staging, true, false",
+    "true, /staging, false, false",
+    "true, /staging, true, false",
+    "true, /staging, true, true",
+    "true, /staging/day/part, true, true"
+  })
+  void fileThatIsRenamedBackSurvivesAChangeOfItsKeyInBetween(
+      boolean imported, String path, boolean overwritten, boolean renamedAgain) {
+    if (imported) {
+      importRoot();
+    }
+    renamePath(path, "/output");
+    changeOldKey(overwritten);
+    renamePath("/output", path);
+    world.runFor(Duration.ofSeconds(2));
+    String finalPath = "/staging/day/part";
+    if (renamedAgain) {
+      renamePath(path, "/third");
+      finalPath = finalPath.replace(path, "/third");
+    }
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readFile(world.await(client.openAsync(finalPath)))).isEqualTo("first");
+    assertThat(bucket.getContents())
+        .containsEntry("staging/day/part", overwritten ? "second job" : "first");
+  }
+
+  @Test
+  void tenthRenameTakesNoWriteThatFollowedTheFirst() {
+    importRoot();
+    renamePath("/staging", "/stage0");
+    bucket.putObject("staging/day/part", "second job");
+    for (int i = 0; i < 9; i++) {
+      world.runFor(Duration.ofMillis(1500));
+      renamePath("/stage" + i, "/stage" + (i + 1));
+    }
+
+    assertConvergesTo(Map.of("stage9/day/part", "first", "staging/day/part", "second job"));
   }
 }

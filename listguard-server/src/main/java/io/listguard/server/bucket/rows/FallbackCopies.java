@@ -10,6 +10,7 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.proto.FallbackCopy;
+import io.listguard.server.namespace.KeyAbsence;
 import io.listguard.server.namespace.StoreView;
 import java.time.Instant;
 import java.util.Collection;
@@ -107,7 +108,7 @@ public record FallbackCopies(RowFinder rows) {
    * covers. That may be a direct overwrite which the entry does not have yet.
    */
   public static Optional<FallbackCopy> selectForFile(
-      List<FallbackCopy> copies, Entry file, long renameSecond) {
+      List<FallbackCopy> copies, Entry file, long renameSecond, KeyAbsence absence) {
     Predicate<FallbackCopy> matchesEntry =
         copy -> copy.getSourceEtag().equals(StoreView.getObjectEtag(file.getFile()));
     return copies.stream()
@@ -116,7 +117,8 @@ public record FallbackCopies(RowFinder rows) {
             matchesEntry.or(
                 copy ->
                     copy.getSourceEpochSecond() >= StoreView.getObjectSecond(file)
-                        && copy.getCutoffEpochSecond() >= renameSecond))
+                        && copy.getCutoffEpochSecond() >= renameSecond
+                        && !absence.contains(copy.getSourceEpochSecond())))
         .max(
             Comparator.comparingLong(FallbackCopy::getSourceEpochSecond)
                 .thenComparing(matchesEntry::test));

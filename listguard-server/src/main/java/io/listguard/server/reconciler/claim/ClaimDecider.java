@@ -308,7 +308,7 @@ public record ClaimDecider(
           settled.row(),
           transaction -> {
             live.requireUnchanged(transaction, name);
-            directChanges.applyChange(transaction, live, name, live.getSlot(name), source);
+            directChanges.applyChange(transaction, live, name, source);
           });
     }
 

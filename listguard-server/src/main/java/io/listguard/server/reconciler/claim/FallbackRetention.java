@@ -104,6 +104,7 @@ public record FallbackRetention(
                         .thenCompose(owned -> removeKeysAtOwnPaths(prefix, owned.keySet())));
   }
 
+  /** A file that was renamed back counts once the store has been found to have its object. */
   private CompletableFuture<Set<String>> removeKeysAtOwnPaths(
       String prefix, Collection<String> ownedKeys) {
     Set<String> remainingKeys = new HashSet<>(ownedKeys);
@@ -132,10 +133,8 @@ public record FallbackRetention(
                       live.slots()
                           .forEach(
                               (name, slot) -> {
-                                if (slot.getEntry()
-                                    .getFile()
-                                    .getObjectKey()
-                                    .equals(prefix + name)) {
+                                if (slot.getEntry().getFile().getObjectKey().equals(prefix + name)
+                                    && live.directory().getRenameSecond(slot.getEntry()) == 0) {
                                   remainingKeys.remove(prefix + name);
                                 }
                               }));

@@ -90,6 +90,19 @@ public record Relocator(
   }
 
   /**
+   * Moves {@code files}, which are back at keys that no longer have their objects, from their
+   * fallback copies to staging keys.
+   */
+  public CompletableFuture<Void> restoreFiles(DirectoryView view, List<PendingSlot> files) {
+    return new Relocation(
+            view,
+            files,
+            new ChangeBatch(index),
+            (transaction, file) -> file.row().delete(transaction))
+        .moveToStagingKeys();
+  }
+
+  /**
    * Starts the copies that nothing blocks among the slots of {@code view}, and returns the names. A
    * claim supersedes any task of the same slot version. The caller queues tasks for the other
    * files.
@@ -166,6 +179,19 @@ public record Relocator(
                   locked
                       ? completedFuture(List.of())
                       : readFallbackSources().thenCompose(unused -> claimFreeKeys()));
+    }
+
+    CompletableFuture<Void> moveToStagingKeys() {
+      return readFallbackSources()
+          .thenCompose(
+              unused -> {
+                candidates.values().forEach(this::moveToStagingKey);
+                return sender.startAttempts(
+                    Lists.transform(attempts, List::of),
+                    scheduler.nanoTime(),
+                    view::requireUnmoved);
+              })
+          .thenRun(() -> {});
     }
 
     private CompletableFuture<Void> readFallbackSources() {

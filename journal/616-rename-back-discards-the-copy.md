@@ -1,0 +1,18 @@
+# core-c 2: A rename back to the old path discarded the file's only copy
+
+**Bug.** Found by an independent tester (a model). A client renamed a producer's file or directory, the producer overwrote or deleted the old key, and the client renamed it back. The file took the later bytes, or left the listing.
+
+**Cause.** A file at its own key counted as copied. Its fallback copy was deleted, and the check of its key treated the change as a direct change of the file.
+
+**Fix.**
+
+- The fallback copy stays until that check has found the file's object.
+- If the key is empty, or has a version from between the two renames, the file is copied from its fallback copy to a staging key. It then converges as any new file does, so the producer's version stays hidden and is reported.
+- A third rename within a lag bound remembers that interval (`KeyAbsence`), and takes no version from it. The fix of entry 507 alone would have taken it.
+
+**What cannot be told apart.** A direct delete has no date. One within about L after the rename back counts as earlier, and the file is restored.
+
+**Test.** All seven cases of `FallbackCopyTest.fileThatIsRenamedBackSurvivesAChangeOfItsKeyInBetween` failed before the fix.
+`DirectWriterTest.fileThatIsRenamedBackFollowsNoDeletedObject` expected the returned file to vanish, which was this bug. It keeps that expectation for a file without a fallback copy, and otherwise requires the file's own bytes.
+
+**Cost.** One index read in the check of a returned file. Reads of a file that needs the restore wait for it.
