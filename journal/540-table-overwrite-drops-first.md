@@ -11,13 +11,22 @@ ID: K2. Found by: the journal (entries 180 and 366).
   which precede the committer. A refused delete does not keep the entry in a Hive metastore.
 - **Mistake.** The first version looked for `validateTableLocation` among adjacent stack frames, and `Option.getOrElse` lay between them. Every overwrite then failed, without a loss.
 - **Regression.** An independent tester (a model) lost half of a successful job's rows (review-d 5): the late drop deleted an old partition whose custom location was inside the new directory.
-  Such a table is now dropped first, as Spark does (`custom_location`).
+  The drop now deletes nothing there (`custom_location_rewritten`).
 - **Test.** `ConcurrentSparkJobsIT` (`failed_table_overwrite`, `dynamic_table_overwrite`, `old_table_overwrite`), on Spark 3.5.10 and 4.3.0.
   One run of PySpark 3.5.5 with an embedded Hive metastore kept the table after a killed driver and after a failure in a session's first call. It also replaced tables by ones of another schema, format and location.
   No remote metastore was run.
 - **Cost.** A few more catalog calls for each overwrite, and a dependency on a private field of `SessionCatalog` and on the names of its callers. The old files use space until the commit.
+- **Later fixes.** The same tester showed review-d 3 and 6, and the others come from reading.
+
+  | ID | loss | fix |
+  | --- | --- | --- |
+  | K2 (b) | A metastore has no conditional drop. If another driver created its managed entry after this one's check, the drop deleted the new files. | The entry is dropped through Hive's client with `deleteData=false`, and is no longer made external first. |
+  | review-d 3 | The metastore rejected the new entry after the commit. | The entry is first created and dropped under another name, unless the columns are unchanged and the write has no options. |
+  | review-d 6 | PySpark 3.5 makes no file system call before it drops a table of Hive format, so the wrapper was absent. | `saveAsTable` asks each registered data source for its name. `SaveAsTableHook` then installs the wrapper in the session that becomes active next, which covers `newSession()`. |
+  | K2 | Spark still dropped first for nested directories, a partition under the new directory, and `external.table.purge`. | The drop deletes nothing, the commit replaces what the old table owned in the output, and its other files are deleted after the new entry exists. |
+
+  Two ways to find the saving session were rejected from Spark's source: the context cleaner knows only sessions with a query listener, and a proxy of Hive's client would wrap its checked exceptions.
+  `HiveCatalogJobs` runs the first three and the purge on an embedded metastore, where a listener acts as the other driver. `nested_table` and `custom_location` cover the rest.
+  The cost is up to two more metastore changes for each overwrite, and on Spark 3.5 a replacement of the getter of the active session's settings.
 - **What remains.** Spark still drops first in the cases that docs/using/spark.md lists. A committer that is not atomic would mix the old files with the new ones, and Hive's command creates its entry before it writes.
-  `ConcurrentSparkJobsIT.failedSaveAsTableOfAnotherCommitterKeepsTheOldTable` is expected to fail.
-  The same tester showed two more losses that predate the fix. A catalog can reject the new entry after the commit (review-d 3). PySpark 3.5 looks up no `_spark_metadata` for an old table of Hive format,
-  so the wrapper may be absent (review-d 6). Both need a Hive metastore, which no test has.
-  A metastore has no conditional drop. So if another driver replaces the entry between the last check and the drop, the drop deletes the new files and the job fails. That case comes from reading and has no test.
+  A refusal would break programs that the manual of 7cc3334 describes. `ConcurrentSparkJobsIT.failedSaveAsTableOfAnotherCommitterKeepsTheOldTable` and `failedSaveAsTableInHiveFormatKeepsTheOldTable` are expected to fail.

@@ -3,10 +3,12 @@ package io.listguard.hadoop;
 import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
 import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +119,20 @@ class AtomicCommitterIT {
     assertThat(fileSystem.exists(new Path(table, "day=3")))
         .as("a directory of a replaced attempt")
         .isFalse();
+  }
+
+  /** The committer gets the same calls as for the retry of an attempt that was declared failed. */
+  @Test
+  @KnownIssue(id = "P69", failure = "files after a late speculative attempt")
+  void firstAttemptWinsOverASpeculativeOneThatStartsAfterItsCommit() throws IOException {
+    writeFiles(0, 0, "first").commitTask();
+    var unused = catchThrowable(writeFiles(0, 1, "speculative")::commitTask);
+
+    driver.commitJob();
+
+    assertThat(listFiles(parent + "/table"))
+        .as("files after a late speculative attempt")
+        .containsExactly("_SUCCESS", "first");
   }
 
   @Test

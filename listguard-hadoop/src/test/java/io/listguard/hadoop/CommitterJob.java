@@ -42,8 +42,12 @@ final class CommitterJob {
   }
 
   TaskAttemptContext createContext(int task) {
+    return createContext(task, /* attempt= */ 0);
+  }
+
+  private TaskAttemptContext createContext(int task, int attempt) {
     return new TaskAttemptContextImpl(
-        configuration, new TaskAttemptID("test", jobNumber, TaskType.MAP, task, 0));
+        configuration, new TaskAttemptID("test", jobNumber, TaskType.MAP, task, attempt));
   }
 
   PathOutputCommitter createCommitter(int task) throws IOException {
@@ -57,12 +61,17 @@ final class CommitterJob {
   }
 
   CommitterJob runTask(int task, String... fileNames) throws IOException {
-    PathOutputCommitter committer = createCommitter(task);
-    committer.setupTask(createContext(task));
+    return runTask(task, /* attempt= */ 0, fileNames);
+  }
+
+  CommitterJob runTask(int task, int attempt, String... fileNames) throws IOException {
+    TaskAttemptContext context = createContext(task, attempt);
+    PathOutputCommitter committer = PathOutputCommitterFactory.createCommitter(output, context);
+    committer.setupTask(context);
     for (String name : fileNames) {
       touch(SharedCluster.getFileSystem(), new Path(committer.getWorkPath(), name));
     }
-    committer.commitTask(createContext(task));
+    committer.commitTask(context);
     return this;
   }
 

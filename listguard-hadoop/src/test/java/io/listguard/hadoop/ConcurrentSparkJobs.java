@@ -1,6 +1,8 @@
 package io.listguard.hadoop;
 
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -44,7 +48,10 @@ public final class ConcurrentSparkJobs {
       program.writePaths();
       program.writeTables();
       program.overwriteTables();
+      program.overwriteOverlappingDirectories();
       program.overwriteTableAtItsCustomLocation();
+      program.changeTablesDuringInserts();
+      program.changePartitionsDuringInserts();
       program.runKnownIssues();
     } finally {
       spark.stop();
@@ -196,8 +203,82 @@ public final class ConcurrentSparkJobs {
     runAlone(() -> createWriter("managed", "5", "overwrite").saveAsTable(table));
   }
 
-  private void overwriteTableAtItsCustomLocation() {
+  private void overwriteOverlappingDirectories() {
     createTable("custom_location");
+    String path = getPath() + "_new";
+    spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s/day=1'".formatted(table, path));
+    insert("INTO %s", "old", "1");
+    runAlone(() -> saveTableDynamically("failing", "2", path));
+    runAlone(() -> saveTableDynamically("new", "2", path));
+
+    createTable("nested_table");
+    runAlone(() -> saveTableDynamically("failing", "1", getPath() + "/inner"));
+    runAlone(() -> saveTableDynamically("inner", "1", getPath() + "/inner"));
+    System.out.println(table + " directories=" + listNames());
+    for (String job : List.of("failing", "outer")) {
+      runAlone(
+          () -> createWriter(job, "2", "overwrite").option("path", getPath()).saveAsTable(table));
+    }
+  }
+
+  private void saveTableDynamically(String job, String days, String path) {
+    createWriter(job, days, "overwrite")
+        .option("partitionOverwriteMode", "dynamic")
+        .option("path", path)
+        .saveAsTable(table);
+  }
+
+  private List<String> listNames() {
+    var path = new Path(getPath());
+    try {
+      return Arrays.stream(path.getFileSystem(new Configuration()).listStatus(path))
+          .map(status -> status.getPath().getName())
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void changeTablesDuringInserts() {
+    changeTableDuringInsert("dropped_table", "DROP TABLE %s");
+    changeTableDuringInsert("renamed_table", "ALTER TABLE %s RENAME TO %1$s_2");
+    changeTableDuringInsert("moved_table", "ALTER TABLE %s SET LOCATION '%s_2'");
+    for (String newFormat : List.of("json", format)) {
+      createTable(newFormat.equals(format) ? "recreated_table" : "reformatted_table");
+      runPair(
+          () -> insert("INTO %s", "slow", "1"),
+          () -> createWriter("fast", "2", "overwrite").format(newFormat).saveAsTable(table));
+    }
+    createTable("added_column");
+    runPair(
+        () -> insert("INTO %s", "slow", "1"),
+        () -> spark.sql("ALTER TABLE " + table + " ADD COLUMNS (note STRING)"));
+  }
+
+  private void changePartitionsDuringInserts() {
+    createTable("added_partition");
+    runPair(() -> insert("OVERWRITE %s", "slow", "1"), () -> insert("INTO %s", "fast", "1,2"));
+    System.out.println(table + " " + spark.sql("SHOW PARTITIONS " + table).collectAsList());
+
+    createTable("dropped_during_shuffle");
+    SparkSession session = spark.newSession();
+    session.conf().set("spark.sql.optimizer.plannedWrite.enabled", "false");
+    runPair(
+        () -> session.sql(select("slow", "0")).distinct().write().insertInto(table),
+        () -> insert("OVERWRITE %s", "fast", "1"));
+  }
+
+  /** The table has no partitions, whose catalog entries a commit checks anyway. */
+  private void changeTableDuringInsert(String name, String statement) {
+    table = name;
+    createOverwrite(spark.sql(select("old", "0"))).saveAsTable(table);
+    runPair(
+        () -> insert("INTO %s", "slow", "1"),
+        () -> spark.sql(statement.formatted(table, getPath())));
+  }
+
+  private void overwriteTableAtItsCustomLocation() {
+    createTable("custom_location_rewritten");
     String path = getPath() + "_new";
     spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s/day=1'".formatted(table, path));
     runAlone(() -> createWriter("new", "1,2", "overwrite").option("path", path).saveAsTable(table));
@@ -316,7 +397,15 @@ public final class ConcurrentSparkJobs {
     } finally {
       fastJobEnded.complete(null);
     }
-    System.out.println(table + " " + outcome.join() + " " + readRows());
+    String status = outcome.join();
+    System.out.println(
+        table
+            + " "
+            + status
+            + " "
+            + CompletableFuture.supplyAsync(this::readRows, Runnable::run)
+                .exceptionally(failure -> "unreadable")
+                .join());
   }
 
   private String readRows() {

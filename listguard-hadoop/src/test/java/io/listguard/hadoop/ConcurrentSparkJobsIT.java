@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.testing.KnownIssue;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** After each pair of {@link ConcurrentSparkJobs}, the table shows the successful jobs in order. */
 class ConcurrentSparkJobsIT {
-  private static List<String> spark3Outcomes;
-
   @Test
   @Tag("external-clients")
   void jobsAreSerializableOnSpark3() throws Exception {
@@ -40,24 +37,36 @@ class ConcurrentSparkJobsIT {
   }
 
   @Test
+  @Tag("external-clients")
+  void overwritesKeepTheirTablesInAHiveMetastore() throws Exception {
+    assertThat(SparkPrograms.getSpark3Output("HiveCatalogJobs"))
+        .startsWith(
+            "two_drivers succeeded [[1]]",
+            "replaced_concurrently true",
+            "new_columns failed [[0]]",
+            "new_columns succeeded [[1,2]]",
+            "hive_format failed [[0]]",
+            "hive_format succeeded [[1]]",
+            "purged failed [[0]]",
+            "tables 4");
+  }
+
+  @Test
+  @Tag("external-clients")
+  @KnownIssue(id = "K2", failure = "two_drivers failed lost")
+  void failedSaveAsTableInHiveFormatKeepsTheOldTable() throws Exception {
+    assertThat(SparkPrograms.getSpark3Output("HiveCatalogJobs"))
+        .endsWith("two_drivers failed [[1]]");
+  }
+
+  @Test
   @Tag("spark")
   void jobsAreSerializableOnSpark4() throws Exception {
-    checkOutcomes(runJobs(Programs.resolveSpark("spark-sql_2.13", "4.3.0")));
+    checkOutcomes(SparkPrograms.getSpark4Output("ConcurrentSparkJobs"));
   }
 
   private static List<String> getSpark3Outcomes() throws Exception {
-    if (spark3Outcomes == null) {
-      spark3Outcomes = runJobs(Programs.resolveSpark("spark-sql_2.12", "3.5.10"));
-    }
-    return spark3Outcomes;
-  }
-
-  private static List<String> runJobs(String classPath) throws Exception {
-    return Programs.runSpark(
-        classPath,
-        ConcurrentSparkJobs.class.getName(),
-        SharedCluster.getUri() + "/" + UUID.randomUUID(),
-        "parquet");
+    return SparkPrograms.getSpark3Output("ConcurrentSparkJobs");
   }
 
   /** The last three outcomes have their own tests. */
@@ -100,7 +109,23 @@ class ConcurrentSparkJobsIT {
             old_table_overwrite succeeded json/3
             old_table_overwrite succeeded moved/4
             old_table_overwrite succeeded managed/5
-            custom_location succeeded new/1 new/2
+            custom_location failed old/0 old/1
+            custom_location succeeded new/2
+            nested_table failed old/0
+            nested_table succeeded inner/1
+            nested_table directories=[inner]
+            nested_table failed inner/1
+            nested_table succeeded outer/2
+            custom_location_rewritten succeeded new/1 new/2
+            dropped_table failed unreadable
+            renamed_table failed unreadable
+            moved_table failed\s
+            reformatted_table failed fast/2
+            recreated_table succeeded fast/2 slow/1
+            added_column succeeded old/null/0 slow/null/1
+            added_partition succeeded slow/1
+            added_partition [[day=1]]
+            dropped_during_shuffle failed fast/1
             """);
   }
 }

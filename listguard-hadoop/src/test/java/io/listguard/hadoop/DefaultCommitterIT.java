@@ -54,7 +54,6 @@ class DefaultCommitterIT {
   }
 
   @Test
-  @KnownIssue(id = "K38", failure = "was created while this job ran")
   void jobWithASideFileAndNoSuccessMarkerCommits() throws IOException {
     CommitterJob job = createSubmittedJob(parent + "/table");
     job.configuration.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false);
@@ -62,6 +61,29 @@ class DefaultCommitterIT {
 
     assertThatCode(job::commitJob).doesNotThrowAnyException();
     assertThat(listFiles(parent)).containsExactly("table/part-0", "table/side");
+  }
+
+  @Test
+  @KnownIssue(id = "K38", failure = "was created while this job ran")
+  void jobWithASideFileThatIsNamedAsADataFileCommits() throws IOException {
+    CommitterJob job = createSubmittedJob(parent + "/table");
+    job.setupJob().runTask(0, "part-0", parent + "/table/part-side");
+
+    assertThatCode(job::commitJob).doesNotThrowAnyException();
+  }
+
+  @Test
+  void tasksMayShareANameThatARetryNoLongerWrites() throws IOException {
+    CommitterJob job = createSubmittedJob(parent + "/table").setupJob();
+    job.runTask(0, "a", "day=1/shared").runTask(1, "b", "day=1/shared");
+    job.runTask(2, "day=1/shared", "day=2/replaced");
+    job.runTask(0, /* attempt= */ 1, "a").runTask(2, /* attempt= */ 1, "c");
+
+    job.commitJob();
+
+    assertThat(listFiles(parent + "/table"))
+        .containsExactly("_SUCCESS", "a", "b", "c", "day=1/shared");
+    assertThat(SharedCluster.getFileSystem().exists(new Path(parent, "table/day=2"))).isFalse();
   }
 
   @Test
@@ -79,20 +101,16 @@ class DefaultCommitterIT {
   @Test
   @Tag("external-clients")
   void defaultsApplyOnSpark3() throws Exception {
-    checkCommitters(Programs.resolveSpark("spark-sql_2.12", "3.5.10"), "none");
+    checkCommitters(SparkPrograms.getSpark3Output("DefaultCommitterJobs"), "none");
   }
 
   @Test
   @Tag("spark")
   void defaultsApplyOnSpark4() throws Exception {
-    checkCommitters(Programs.resolveSpark("spark-sql_2.13", "4.3.0"), "s3a,listguard");
+    checkCommitters(SparkPrograms.getSpark4Output("DefaultCommitterJobs"), "s3a,listguard");
   }
 
-  private void checkCommitters(String classPath, String recursiveListingSchemes) throws Exception {
-    List<String> lines =
-        Programs.runSpark(
-            classPath, DefaultCommitterJobs.class.getName(), SharedCluster.getUri() + parent);
-
+  private static void checkCommitters(List<String> lines, String recursiveListingSchemes) {
     assertThat(lines)
         .containsExactly(
             "parquet atomic 2",

@@ -7,13 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Runs programs as a user would. Their output stays in {@code target/program-*}. */
 final class Programs {
   static final String SHADED_JAR = System.getProperty("listguard.shaded.jar");
+
+  private static final Set<Path> RESOLVED_FILES = new HashSet<>();
 
   private Programs() {}
 
@@ -44,8 +48,12 @@ final class Programs {
   }
 
   /** Returns the class path of an unmodified Spark. */
-  static String resolveSpark(String artifact, String version) throws Exception {
-    Path classPathFile = Path.of("target", "spark-" + version + ".classpath").toAbsolutePath();
+  static synchronized String resolveSpark(String artifact, String version) throws Exception {
+    Path classPathFile =
+        Path.of("target", artifact + "-" + version + ".classpath").toAbsolutePath();
+    if (RESOLVED_FILES.contains(classPathFile)) {
+      return Files.readString(classPathFile);
+    }
     runCommand(
         System.getenv(),
         List.of(
@@ -56,6 +64,7 @@ final class Programs {
             "-Dspark.version=" + version,
             "-Dmdep.outputFile=" + classPathFile,
             "dependency:build-classpath"));
+    RESOLVED_FILES.add(classPathFile);
     return Files.readString(classPathFile);
   }
 

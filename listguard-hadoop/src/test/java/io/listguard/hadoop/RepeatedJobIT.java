@@ -38,6 +38,22 @@ class RepeatedJobIT {
   }
 
   @Test
+  void earlierJobWithoutAMarkerFailsIfALaterOneCreatedItsOutput() throws IOException {
+    var earlier = new CommitterJob(table, 1);
+    var later = new CommitterJob(table, 2);
+    for (CommitterJob job : new CommitterJob[] {earlier, later}) {
+      job.configuration.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false);
+      job.setupJob();
+    }
+    later.runTask(0, "later").commitJob();
+
+    assertThatIOException().isThrownBy(earlier.runTask(0, "earlier")::commitJob);
+    earlier.abortJob();
+
+    assertThat(listFiles(parent)).containsExactly("table/later");
+  }
+
+  @Test
   void jobFailsIfAnotherPublishedItsNewOutputWithoutAMarker() throws IOException {
     var late = new CommitterJob(table, 1).setupJob();
     var unmarked = new CommitterJob(table, 2);

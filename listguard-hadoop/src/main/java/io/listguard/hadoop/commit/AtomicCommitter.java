@@ -8,6 +8,8 @@ import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
+import io.listguard.client.NotAppliedException;
+import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.hadoop.spark.SparkJobIds;
 import io.listguard.protocol.listing.ListingEntry;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * _JOB_ATTEMPT/_attempts/TASK_ATTEMPT/marker    its {@link TaskManifest}
  * _JOB_ATTEMPT/_committed/TASK-INDEX            the marker of each commit of a task, from 0
  * _JOB_ATTEMPT/_output/                         the files of all committed tasks
+ * _JOB_ATTEMPT/_deferred/TASK-INDEX/            or those of one that shares a name with another
  * _published/                                   the marker of the job attempt that won
  * </pre>
  *
@@ -118,6 +121,9 @@ public class AtomicCommitter extends FileOutputCommitter {
     return CommitRules.APPEND;
   }
 
+  /** Throws to refuse the job commit. It runs after each plan has read the output directory. */
+  protected void checkPlannedCommit() throws IOException {}
+
   /** Returns the client path of {@code name} in the directory of this attempt of the job. */
   protected final String getStagingPath(String name) {
     return jobAttemptPath + "/_" + name;
@@ -152,7 +158,7 @@ public class AtomicCommitter extends FileOutputCommitter {
       }
       state = JobState.STARTED;
     }
-    for (String name : List.of("attempts", "committed", "output")) {
+    for (String name : List.of("attempts", "committed", "output", "deferred")) {
       client.createDirectories(getStagingPath(name));
     }
     SparkJobIds.setJobId(outputDirectory, jobId);
@@ -169,6 +175,39 @@ public class AtomicCommitter extends FileOutputCommitter {
     }
   }
 
+  /**
+   * Creates the directory {@code flagName} for this job and every other that is staged for the same
+   * output, if there is another. Of two jobs that call this after their setup, the later finds the
+   * earlier unless that has ended.
+   */
+  protected final void flagOverlappingJobs(String flagName) throws IOException {
+    String ownName = jobDirectory.getName();
+    String hashSuffix = ownName.substring(ownName.lastIndexOf('-'));
+    String parent = fileSystem.toClientPath(jobDirectory.getParent());
+    for (ListingEntry job :
+        client.list(parent, ListOptions.CHILDREN.withNamePrefix(STAGING_PREFIX))) {
+      if (job.name().endsWith(hashSuffix) && !job.name().equals(ownName)) {
+        client.createDirectories(getStagingPath(flagName));
+        String jobPath = fileSystem.toClientPath(new Path(jobDirectory.getParent(), job.name()));
+        try {
+          for (ListingEntry attempt : client.list(jobPath)) {
+            tryCreateDirectory(jobPath + "/" + attempt.name() + "/_" + flagName);
+          }
+        } catch (ListGuardException e) {
+          ignoreCodes(e, ErrorCode.NOT_FOUND);
+        }
+      }
+    }
+  }
+
+  private void tryCreateDirectory(String path) throws IOException {
+    try {
+      client.createDirectory(path);
+    } catch (ListGuardException e) {
+      ignoreCodes(e, ErrorCode.NOT_FOUND, ErrorCode.ALREADY_EXISTS);
+    }
+  }
+
   @Override
   public synchronized void setupTask(TaskAttemptContext context) throws IOException {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
@@ -180,9 +219,17 @@ public class AtomicCommitter extends FileOutputCommitter {
   }
 
   private String getTaskMarkerPath(TaskAttemptContext context, int commitIndex) {
+    return getStagingPath("committed/" + getCommitName(context, commitIndex));
+  }
+
+  private static String getCommitName(TaskAttemptContext context, int commitIndex) {
     TaskID task = context.getTaskAttemptID().getTaskID();
-    return getStagingPath(
-        "committed/" + task.getTaskType() + "-" + task.getId() + "-" + commitIndex);
+    return task.getTaskType() + "-" + task.getId() + "-" + commitIndex;
+  }
+
+  /** Returns whether one of the files that tasks give the same name is published, or none. */
+  protected boolean allowsSharedNames() {
+    return false;
   }
 
   /** An attempt without files commits too, so that it excludes the other attempts. */
@@ -200,9 +247,27 @@ public class AtomicCommitter extends FileOutputCommitter {
     if (taskCommitted) {
       return;
     }
+    try {
+      commitFiles(context, getStagedOutputPath(), "marker");
+    } catch (NotAppliedException e) {
+      if (e.getCode() != ErrorCode.ALREADY_EXISTS || !allowsSharedNames()) {
+        throw e;
+      }
+      // Replacing the other task's file now would lose it if this attempt is replaced in turn.
+      commitFiles(
+          context,
+          getStagingPath("deferred/" + getCommitName(context, earlierCommitCount)),
+          "deferred-marker");
+    }
+    taskCommitted = true;
+  }
+
+  private void commitFiles(TaskAttemptContext context, String destination, String markerName)
+      throws IOException {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
-    var output = new Move(attemptPath + "/output", getStagedOutputPath());
-    var marker = new Move(attemptPath + "/marker", getTaskMarkerPath(context, earlierCommitCount));
+    var output = new Move(attemptPath + "/output", destination);
+    var marker =
+        new Move(attemptPath + "/" + markerName, getTaskMarkerPath(context, earlierCommitCount));
     new TaskManifest(client, marker.source()).writePaths(output);
     new MarkedBatch(client, marker)
         .applyOnce(
@@ -219,7 +284,6 @@ public class AtomicCommitter extends FileOutputCommitter {
           "Cannot commit %s: another attempt of its task committed while it ran"
               .formatted(context.getTaskAttemptID()));
     }
-    taskCommitted = true;
   }
 
   @Override
@@ -240,7 +304,9 @@ public class AtomicCommitter extends FileOutputCommitter {
     jobCommit.applyOnce(
         () -> {
           sealOutput(context);
-          return new TreeMerge(client, getRules(context)).planBatch(output);
+          Batch batch = new TreeMerge(client, getRules(context)).planBatch(output);
+          checkPlannedCommit();
+          return batch;
         });
     state = JobState.PUBLISHED;
     SparkJobIds.setJobId(outputDirectory, null);
@@ -264,6 +330,13 @@ public class AtomicCommitter extends FileOutputCommitter {
       }
     }
     deleteEmptiedDirectories();
+    for (ListingEntry task : client.list(getStagingPath("deferred"))) {
+      var files = new Move(getStagingPath("deferred/" + task.name()), getStagedOutputPath());
+      Batch batch = new TreeMerge(client, CommitRules.UPSERT).planBatch(files);
+      if (batch.getOperationCount() > 0) {
+        client.apply(batch);
+      }
+    }
     if (isMarkingSuccess(context)) {
       String path = getStagedOutputPath() + "/" + SUCCEEDED_FILE_NAME;
       client.put(path, new byte[0], CreateOptions.OVERWRITE);
@@ -281,7 +354,7 @@ public class AtomicCommitter extends FileOutputCommitter {
         for (String file :
             new TaskManifest(client, jobMarker.source() + "/" + replacedName).readPaths()) {
           for (int end = file.lastIndexOf('/');
-              end > getStagedOutputPath().length();
+              end > file.indexOf('/', jobAttemptPath.length() + 1);
               end = file.lastIndexOf('/', end - 1)) {
             directories.add(file.substring(0, end));
           }

@@ -1,5 +1,6 @@
 package io.listguard.hadoop.commit;
 
+import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.hadoop.HadoopErrors;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
@@ -25,6 +26,10 @@ import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
  */
 final class MapReduceCommitter extends AtomicCommitter {
   private static final String NEW_OUTPUT_FLAG = "new-output";
+
+  /** Set without success markers, if another such job may have published to the output. */
+  private static final String OVERLAP_FLAG = "overlap";
+
   private static final String DATA_FILE_PREFIX = "part-";
 
   private final CommitRules existingOutputRules;
@@ -44,12 +49,24 @@ final class MapReduceCommitter extends AtomicCommitter {
   @Override
   public void setupJob(JobContext context) throws IOException {
     super.setupJob(context);
+    if (!isMarkingSuccess(context)) {
+      flagOverlappingJobs(OVERLAP_FLAG);
+    }
     Path checkedOutput = FileOutputFormat.getOutputPath(context);
     if (checkedOutput != null
-        && checkedOutput.toUri().getPath().equals(getOutputPath().toUri().getPath())
-        && (wasAbsentAtSubmission(context) || !fileSystem.exists(getOutputPath()))) {
-      client.createDirectories(getStagingPath(NEW_OUTPUT_FLAG));
+        && checkedOutput.toUri().getPath().equals(getOutputPath().toUri().getPath())) {
+      if (!fileSystem.exists(getOutputPath())) {
+        client.createDirectories(getStagingPath(NEW_OUTPUT_FLAG));
+      } else if (wasAbsentAtSubmission(context)) {
+        client.createDirectories(getStagingPath(OVERLAP_FLAG));
+        client.createDirectories(getStagingPath(NEW_OUTPUT_FLAG));
+      }
     }
+  }
+
+  @Override
+  protected boolean allowsSharedNames() {
+    return existingOutputRules.mode() == CommitRules.MergeMode.REPLACE_FILES;
   }
 
   /** A job can wait in a queue for a long time after its format has checked the output. */
@@ -73,7 +90,8 @@ final class MapReduceCommitter extends AtomicCommitter {
   /**
    * The job's own side files and nested outputs may have created the directory, so the evidence of
    * another job is a data file directly in it, or else the success marker. A partitioned job has
-   * its marker in the table's root.
+   * its marker in the table's root. Without markers, it is a data file at any depth, or the overlap
+   * flag.
    */
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
@@ -90,6 +108,11 @@ final class MapReduceCommitter extends AtomicCommitter {
     if (!isMarkingSuccess(context) && listEntries(getOutputPath()).findAny().isEmpty()) {
       return CommitRules.of(output, ConflictAction.REPLACE_IF_EMPTY);
     }
+    if (!isMarkingSuccess(context)
+        && !hasJobFile(output)
+        && !client.exists(getStagingPath(OVERLAP_FLAG))) {
+      return CommitRules.APPEND;
+    }
     boolean hasOnlySideFiles =
         isMarkingSuccess(context)
             && client.exists(output)
@@ -99,6 +122,14 @@ final class MapReduceCommitter extends AtomicCommitter {
     Path evidence =
         hasOnlySideFiles ? new Path(getOutputPath(), SUCCEEDED_FILE_NAME) : getOutputPath();
     return CommitRules.of(fileSystem.toClientPath(evidence), ConflictAction.FAIL);
+  }
+
+  private boolean hasJobFile(String output) throws IOException {
+    return HadoopErrors.awaitIfFound(client.listAsync(output, ListOptions.RECURSIVE), output)
+        .stream()
+        .flatMap(Listing::stream)
+        .map(entry -> entry.name().substring(entry.name().lastIndexOf('/') + 1))
+        .anyMatch(name -> name.startsWith(DATA_FILE_PREFIX) || name.equals(SUCCEEDED_FILE_NAME));
   }
 
   @Override

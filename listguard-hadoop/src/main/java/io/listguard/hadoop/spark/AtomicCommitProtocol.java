@@ -12,6 +12,7 @@ import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.internal.io.FileNameSpec;
 import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value for {@code spark.sql.sources.commitProtocolClass}. It commits {@code listguard://}
@@ -31,6 +32,9 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   private final boolean atomic;
   private final List<Path> deletedPaths = new ArrayList<>();
 
+  /** Spark reads them just before it creates the protocol, and may shuffle before the job setup. */
+  private final transient @Nullable List<Path> initialPartitionPaths;
+
   public AtomicCommitProtocol(String jobId, String outputPath, boolean dynamicPartitionOverwrite) {
     this(jobId, outputPath, dynamicPartitionOverwrite, isListGuardPath(outputPath));
     if (atomic && outputPath.endsWith(CommitterDefaults.HIVE_STAGING_SUFFIX)) {
@@ -48,6 +52,10 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
     this.jobId = jobId;
     this.outputPath = outputPath;
     this.replacePartitions = dynamicPartitionOverwrite;
+    initialPartitionPaths =
+        atomic
+            ? WriteCommand.listPartitionPaths(WriteCommand.findRunning(new Path(outputPath)))
+            : null;
   }
 
   static boolean isListGuardPath(String path) {
@@ -61,7 +69,12 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
     }
     try {
       return new SparkSqlCommitter(
-          new Path(outputPath), context, jobId, deletedPaths, replacePartitions);
+          new Path(outputPath),
+          context,
+          jobId,
+          deletedPaths,
+          replacePartitions,
+          initialPartitionPaths);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

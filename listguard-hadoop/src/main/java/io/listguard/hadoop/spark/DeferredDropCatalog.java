@@ -12,10 +12,12 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogDatabase;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
-import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
+import org.apache.spark.sql.catalyst.catalog.DropTableEvent;
+import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogWithListener;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
@@ -23,8 +25,10 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.apache.spark.sql.internal.SessionState;
+import org.apache.spark.sql.types.StructType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Function0;
 import scala.Option;
 
 /**
@@ -38,10 +42,9 @@ import scala.Option;
 final class DeferredDropCatalog extends ExternalCatalogWithListener {
   private static final Logger LOG = LoggerFactory.getLogger(DeferredDropCatalog.class);
 
-  /** With this property, Hive 3 deletes the files of an external table at its drop. */
-  private static final String PURGE_PROPERTY = "external.table.purge";
+  private static final String HIVE_CATALOG_CLASS = "org.apache.spark.sql.hive.HiveExternalCatalog";
 
-  /** Keeps another overwrite from creating its managed entry just before this one's drop. */
+  /** Keeps another overwrite in this driver from creating its entry between a drop and a create. */
   private static final Object CREATION_LOCK = new Object();
 
   /** The method of {@link SessionCatalog} that this thread is in, and the class that called it. */
@@ -79,7 +82,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
   }
 
   /** Returns the existing table whose entry {@code creation} replaces after its commit. */
-  static Optional<CatalogTable> findReplacedTable(
+  static Optional<ReplacedTable> findReplacedTable(
       SessionState session, CreateDataSourceTableAsSelectCommand creation) {
     var name = session.catalog().qualifyIdentifier(creation.table().identifier());
     return creation.mode() == SaveMode.Overwrite
@@ -88,18 +91,12 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
         : Optional.empty();
   }
 
-  /** Returns whether dropping {@code table} would delete the directory {@code path}. */
-  static boolean isManagedAt(CatalogTable table, Path path) {
-    return table.tableType().equals(CatalogTableType.MANAGED())
-        && new Path(table.location()).equals(path);
-  }
-
-  private Optional<CatalogTable> findGuardedTable(String database, String name) {
+  private Optional<ReplacedTable> findGuardedTable(String database, String name) {
     return sharedCatalog.tableExists(database, name)
         ? Optional.of(sharedCatalog.getTable(database, name))
             .filter(table -> table.storage().locationUri().isDefined())
             .filter(table -> AtomicCommitProtocol.isListGuardPath(table.location().toString()))
-            .filter(table -> !table.properties().contains(PURGE_PROPERTY))
+            .map(table -> ReplacedTable.readFrom(sharedCatalog, table))
         : Optional.empty();
   }
 
@@ -125,49 +122,54 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     LogicalPlan command = findOverwrite("tableExists").orElse(null);
     if (command != null) {
       boolean isDropSkipped = skippedDrops.remove(List.of(database, name));
-      if (command instanceof CreateDataSourceTableAsSelectCommand creation
-          && findGuardedTable(database, name)
-              .filter(old -> canKeepTable(old, creation))
-              .isPresent()) {
-        return false;
+      ReplacedTable old = findGuardedTable(database, name).orElse(null);
+      if (old != null && command instanceof CreateDataSourceTableAsSelectCommand creation) {
+        checkNewEntry(old.entry(), creation);
+        if (canKeepTable(old, creation)) {
+          return false;
+        }
       }
-      if (isDropSkipped) {
+      if (old != null && isDropSkipped) {
         super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);
       }
     }
     return super.tableExists(database, name) && findReplacedTable("createTable").isEmpty();
   }
 
-  /** Only the atomic committer can replace the files in {@code old}'s own directory. */
-  private boolean canKeepTable(CatalogTable old, CreateDataSourceTableAsSelectCommand creation) {
+  /**
+   * Creates and drops the new entry under another name. Spark creates it only after the write, when
+   * a metastore's rejection of a column or an option would come too late for the old files.
+   */
+  private void checkNewEntry(CatalogTable old, CreateDataSourceTableAsSelectCommand creation) {
+    CatalogTable table =
+        ScalaCalls.copyWith(creation.table(), StructType.class, creation.query().schema());
+    if (table.dataSchema().catalogString().equals(old.dataSchema().catalogString())
+        && table.partitionSchema().catalogString().equals(old.partitionSchema().catalogString())
+        && table.storage().properties().isEmpty()) {
+      return;
+    }
+    var name =
+        new TableIdentifier(
+            "_listguard_check_" + UUID.randomUUID().toString().replace("-", ""),
+            Option.apply(old.database()));
+    session
+        .catalog()
+        .createTable(
+            ScalaCalls.copyWith(table, TableIdentifier.class, name),
+            /* ignoreIfExists= */ false,
+            /* validateLocation= */ false);
+    session.catalog().dropTable(name, /* ignoreIfNotExists= */ true, /* purge= */ false);
+  }
+
+  /** Only the atomic committer can replace files in {@code old}'s own directories. */
+  private boolean canKeepTable(ReplacedTable old, CreateDataSourceTableAsSelectCommand creation) {
     Path output = WriteCommand.getLocation(session, creation.table());
     try {
-      return !isOverlapping(old, output)
-          || (new Path(old.location()).equals(output)
-              && DefaultCommitProtocol.isAtomicCreation(session, creation.table(), output));
+      return !old.isOverlapping(output)
+          || DefaultCommitProtocol.isAtomicCreation(session, creation.table(), output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** The drop of a managed table also deletes its partitions, which can be anywhere. */
-  private boolean isOverlapping(CatalogTable table, Path path) {
-    return isOverlapping(new Path(table.location()), path)
-        || (table.tableType().equals(CatalogTableType.MANAGED())
-            && table.partitionSchema().fields().length > 0
-            && ScalaCalls.getSequence(
-                    CatalogTablePartition.class,
-                    sharedCatalog,
-                    "listPartitions",
-                    table.database(),
-                    table.identifier().table(),
-                    Option.empty())
-                .stream()
-                .anyMatch(partition -> isOverlapping(new Path(partition.location()), path)));
-  }
-
-  private static boolean isOverlapping(Path location, Path path) {
-    return WriteCommand.containsPath(location, path) || WriteCommand.containsPath(path, location);
   }
 
   /** Gives Spark's check for an empty location an absent directory instead of the old table's. */
@@ -176,7 +178,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     CatalogDatabase database = super.getDatabase(name);
     var directory = new Path(database.locationUri());
     return findReplacedTable("validateTableLocation")
-            .filter(old -> isManagedAt(old, new Path(directory, old.identifier().table())))
+            .filter(old -> old.ownsPath(new Path(directory, old.entry().identifier().table())))
             .isPresent()
         ? ScalaCalls.copyWith(
             database, URI.class, new Path(directory, "_" + UUID.randomUUID()).toUri())
@@ -185,40 +187,86 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
 
   @Override
   public void createTable(CatalogTable table, boolean ignoreIfExists) {
+    ReplacedTable old;
     synchronized (CREATION_LOCK) {
-      findReplacedTable("createTable")
-          .ifPresent(old -> dropReplacedTable(old, new Path(table.location())));
+      old = findReplacedTable("createTable").orElse(null);
+      if (old != null) {
+        checkOutputExists(table);
+        dropReplacedTable(old, new Path(table.location()));
+      }
       super.createTable(table, ignoreIfExists);
+    }
+    if (old != null && old.isOverlapping(new Path(table.location()))) {
+      try {
+        old.deleteFiles(new Path(table.location()), session.newHadoopConf());
+      } catch (IOException e) {
+        LOG.warn("{} is replaced, but some of its old files remain", table.identifier(), e);
+      }
     }
   }
 
-  /** Keeps the new files in {@code output}, which the drop of a managed table would delete. */
-  private void dropReplacedTable(CatalogTable old, Path output) {
-    String name = old.identifier().table();
-    boolean overlapsOutput = isOverlapping(old, output);
-    if (overlapsOutput && old.tableType().equals(CatalogTableType.MANAGED())) {
-      super.alterTable(
-          ScalaCalls.copyWith(old, CatalogTableType.class, CatalogTableType.EXTERNAL()));
-      if (!super.getTable(old.database(), name).tableType().equals(CatalogTableType.EXTERNAL())) {
-        throw new IllegalStateException(
-            "The new files are in %s, but the old entry of %s remains, because its drop would delete them"
-                .formatted(output, old.identifier()));
-      }
-    }
-    super.dropTable(old.database(), name, /* ignoreIfNotExists= */ true, /* purge= */ false);
+  /** An overwrite that moves a managed table deletes its directory, whoever has written there. */
+  private void checkOutputExists(CatalogTable table) {
+    var output = new Path(table.location());
     try {
-      // The lock does not cover other drivers.
-      if (overlapsOutput && !output.getFileSystem(session.newHadoopConf()).exists(output)) {
+      if (!output.getFileSystem(session.newHadoopConf()).exists(output)
+          && DefaultCommitProtocol.isAtomicCreation(session, table, output)) {
         throw new IOException(
-            "Another driver replaced %s at the same time, and %s was deleted. Run the job again."
-                .formatted(old.identifier(), output));
+            "Another job replaced %s at the same time, and %s was deleted. Run the job again."
+                .formatted(table.identifier(), output));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Optional<CatalogTable> findReplacedTable(String catalogMethodName) {
+  /** Keeps the new files in {@code output}, which the drop of a managed table would delete. */
+  private void dropReplacedTable(ReplacedTable old, Path output) {
+    String database = old.entry().database();
+    String name = old.entry().identifier().table();
+    if (!old.ownedDirectories().isEmpty() && !old.isOverlapping(output)) {
+      super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);
+    } else if (unwrapped().getClass().getName().equals(HIVE_CATALOG_CLASS)) {
+      sharedCatalog.postToAll(new DropTablePreEvent(database, name));
+      dropHiveEntry(database, name);
+      sharedCatalog.postToAll(new DropTableEvent(database, name));
+    } else {
+      // Spark's in-memory catalog, which no other driver shares.
+      super.alterTable(
+          ScalaCalls.copyWith(old.entry(), CatalogTableType.class, CatalogTableType.EXTERNAL()));
+      super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);
+    }
+  }
+
+  /**
+   * Drops an entry with {@code deleteData=false}, which Spark does not expose. So no file is
+   * deleted even if another driver has just put a managed entry under that name.
+   */
+  private void dropHiveEntry(String database, String name) {
+    Function0<Object> drop =
+        () -> {
+          try {
+            Object hive =
+                Thread.currentThread()
+                    .getContextClassLoader()
+                    .loadClass("org.apache.hadoop.hive.ql.metadata.Hive")
+                    .getMethod("get")
+                    .invoke(null);
+            return ScalaCalls.callMethod(
+                hive,
+                "dropTable",
+                database,
+                name, /* deleteData */
+                false, /* ignoreUnknown */
+                true);
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Cannot get the client of the Hive metastore", e);
+          }
+        };
+    ScalaCalls.callMethod(ScalaCalls.callMethod(unwrapped(), "client"), "withHiveState", drop);
+  }
+
+  private Optional<ReplacedTable> findReplacedTable(String catalogMethodName) {
     return findOverwrite(catalogMethodName).orElse(null)
             instanceof CreateDataSourceTableAsSelectCommand creation
         ? findReplacedTable(session, creation)

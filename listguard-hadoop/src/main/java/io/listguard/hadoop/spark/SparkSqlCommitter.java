@@ -2,6 +2,7 @@ package io.listguard.hadoop.spark;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import io.listguard.client.OutcomeUnknownException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.hadoop.HadoopErrors;
@@ -17,14 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.sql.SaveMode;
-import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -41,30 +40,46 @@ public final class SparkSqlCommitter extends AtomicCommitter {
 
   private final List<Path> deletedPaths;
   private final boolean replacePartitions;
+  private final @Nullable List<Path> initialPartitionPaths;
   private final Map<String, ConflictAction> actionsByPath = new HashMap<>();
   private List<WriteCommand> commands = List.of();
+  private List<WriteCommand> catalogCommands = List.of();
   private @Nullable WriteCommand command;
   private @Nullable CreateDataSourceTableAsSelectCommand tableCreation;
-  private @Nullable CatalogTable replacedTable;
+  private @Nullable ReplacedTable replacedTable;
   private Set<Partition> initialPartitions = Set.of();
+
+  /** The catalog partitions that other jobs have added in a directory that the commit replaces. */
+  private List<Path> replacedPartitionPaths = List.of();
 
   /** Creates a committer for Spark's own protocol, which deletes the old files itself. */
   public SparkSqlCommitter(Path outputPath, TaskAttemptContext context, String jobId)
       throws IOException {
-    this(outputPath, context, jobId, List.of(), /* replacePartitions= */ false);
+    this(
+        outputPath,
+        context,
+        jobId,
+        List.of(),
+        /* replacePartitions= */ false,
+        /* initialPartitionPaths= */ null);
   }
 
-  /** {@code deletedPaths} is a live view of the deletes that Spark has deferred to the commit. */
+  /**
+   * {@code deletedPaths} is a live view of the deletes that Spark has deferred to the commit. If
+   * {@code initialPartitionPaths} is null, the job setup reads the catalog's partitions.
+   */
   SparkSqlCommitter(
       Path outputPath,
       TaskAttemptContext context,
       String jobId,
       List<Path> deletedPaths,
-      boolean replacePartitions)
+      boolean replacePartitions,
+      @Nullable List<Path> initialPartitionPaths)
       throws IOException {
     super(outputPath, context, jobId);
     this.deletedPaths = deletedPaths;
     this.replacePartitions = replacePartitions;
+    this.initialPartitionPaths = initialPartitionPaths;
   }
 
   /**
@@ -86,7 +101,11 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   @Override
   public void setupJob(JobContext context) throws IOException {
     commands = WriteCommand.findRunning(getOutputPath());
-    initialPartitions = listPartitions();
+    catalogCommands = commands.stream().filter(WriteCommand::hasSessionCatalogTable).toList();
+    initialPartitions =
+        listPartitions(
+            Objects.requireNonNullElseGet(
+                initialPartitionPaths, () -> WriteCommand.listPartitionPaths(commands)));
     if (commands.size() == 1) {
       readCommand(commands.get(0));
     } else if (!replacePartitions) {
@@ -108,12 +127,18 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     if (tableCreation != null) {
       replacedTable =
           DeferredDropCatalog.findReplacedTable(running.session(), tableCreation).orElse(null);
-      if (replacedTable != null && DeferredDropCatalog.isManagedAt(replacedTable, target)) {
+      if (replacedTable != null && replacedTable.ownsPath(target)) {
         setAction(target, ConflictAction.REPLACE);
       } else if (requiresEmptyLocation(tableCreation, running)) {
         setAction(target, ConflictAction.REPLACE_IF_EMPTY);
       } else if (deletedPaths.isEmpty()) {
         refuseConcurrentCreation(target);
+        if (replacedTable != null) {
+          // A dynamic overwrite would otherwise keep the files that Spark's drop deletes.
+          replacedTable
+              .getOwnedDirectories(target)
+              .forEach(directory -> setAction(directory, ConflictAction.REPLACE));
+        }
       }
     } else if (mode == SaveMode.ErrorIfExists) {
       setAction(target, ConflictAction.FAIL);
@@ -145,11 +170,33 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   public synchronized void commitJob(JobContext context) throws IOException {
     super.commitJob(context);
     PublishedQuery.markPublished();
+    try {
+      dropReplacedPartitions();
+    } catch (Exception e) {
+      throw new OutcomeUnknownException(
+          "The job is published in %s, but the catalog may still list partitions that it deleted"
+              .formatted(getOutputPath()),
+          e);
+    }
+  }
+
+  /** Spark drops only the overwritten partitions that it saw when the job started. */
+  private void dropReplacedPartitions() throws IOException {
+    Set<Path> deletedPartitions = new HashSet<>();
+    for (Path path : replacedPartitionPaths) {
+      if (!fileSystem.exists(path)) {
+        deletedPartitions.add(path);
+      }
+    }
+    if (!deletedPartitions.isEmpty()) {
+      commands.forEach(candidate -> candidate.dropPartitionEntries(deletedPartitions));
+    }
   }
 
   @Override
   protected CommitRules getRules(JobContext context) throws IOException {
-    Set<Partition> partitions = listPartitions();
+    List<Path> partitionPaths = WriteCommand.listPartitionPaths(commands);
+    Set<Partition> partitions = listPartitions(partitionPaths);
     checkCatalog(partitions);
     Map<String, ConflictAction> actions = new HashMap<>(actionsByPath);
     for (Path path : deletedPaths) {
@@ -171,8 +218,36 @@ public final class SparkSqlCommitter extends AtomicCommitter {
             .anyMatch(Partition::isCatalogEntry)) {
       actions.put(fileSystem.toClientPath(command.getTargetPath()), ConflictAction.SKIP);
     }
+    replacedPartitionPaths =
+        partitionPaths.stream()
+            .filter(
+                path ->
+                    !initialPartitions.contains(createPartition(path, /* isCatalogEntry= */ true)))
+            .filter(path -> isReplaced(path, actions))
+            .toList();
     return new CommitRules(
         actions, replacePartitions ? MergeMode.REPLACE_PARTITIONS : MergeMode.ADD_FILES);
+  }
+
+  private boolean isReplaced(@Nullable Path path, Map<String, ConflictAction> actions) {
+    return path != null
+        && (actions.get(fileSystem.toClientPath(path)) == ConflictAction.REPLACE
+            || isReplaced(path.getParent(), actions));
+  }
+
+  /**
+   * Spark's drop and rename of a table change its entry no later than its directory. If they follow
+   * this check, they either make the planned batch conflict or take the published files along.
+   */
+  @Override
+  protected void checkPlannedCommit() throws IOException {
+    for (WriteCommand candidate : catalogCommands) {
+      if (candidate.isTableChanged()) {
+        throw new IOException(
+            "The table %s was dropped, renamed, moved or redefined after this query resolved it, so the job published nothing. Refresh the table and run the job again."
+                .formatted(candidate.plan().catalogTable().get().identifier()));
+      }
+    }
   }
 
   private boolean hasPublishedFile(String path) throws IOException {
@@ -204,20 +279,21 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     }
   }
 
-  /** Covers every command of a multi-insert, because Spark does not tell which one is running. */
-  private Set<Partition> listPartitions() throws IOException {
+  /**
+   * Returns the partitions at {@code catalogPaths}, and those that have a directory. A job drops
+   * the directory first, and an empty partition may have none. Covers every command of a
+   * multi-insert, because Spark does not tell which one is running.
+   */
+  private Set<Partition> listPartitions(List<Path> catalogPaths) throws IOException {
     Set<Partition> partitions = new HashSet<>();
+    catalogPaths.forEach(path -> partitions.add(createPartition(path, /* isCatalogEntry= */ true)));
     for (WriteCommand candidate : commands) {
-      partitions.addAll(listPartitions(candidate));
+      partitions.addAll(listPartitionDirectories(candidate));
     }
     return partitions;
   }
 
-  /**
-   * Returns the command's partitions that have a directory, and those in the catalog. A job drops
-   * the directory first, and an empty partition may have none.
-   */
-  private Set<Partition> listPartitions(WriteCommand running) throws IOException {
+  private Set<Partition> listPartitionDirectories(WriteCommand running) throws IOException {
     if (!running.hasCatalogPartitions()) {
       return Set.of();
     }
@@ -225,12 +301,8 @@ public final class SparkSqlCommitter extends AtomicCommitter {
         fileSystem.toClientPath(running.getTargetPath()).replaceAll("[\\\\{}\\[\\]*?]", "\\\\$0")
             + "/*=*".repeat(running.getDynamicPartitionCount());
     FileStatus[] matches = fileSystem.globStatus(new Path(pattern));
-    return Stream.concat(
-            Arrays.stream(Objects.requireNonNullElse(matches, new FileStatus[0]))
-                .map(match -> createPartition(match.getPath(), /* isCatalogEntry= */ false)),
-            running
-                .listPartitionPaths()
-                .map(path -> createPartition(path, /* isCatalogEntry= */ true)))
+    return Arrays.stream(Objects.requireNonNullElse(matches, new FileStatus[0]))
+        .map(match -> createPartition(match.getPath(), /* isCatalogEntry= */ false))
         .collect(ImmutableSet.toImmutableSet());
   }
 

@@ -1,8 +1,12 @@
 package io.listguard.hadoop.spark;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
@@ -15,13 +19,16 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.internal.SessionState;
+import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.collection.immutable.Nil$;
 
 /**
  * A command that is writing files in this thread of a Spark driver. Spark tells a commit protocol
@@ -29,6 +36,7 @@ import scala.Option;
  */
 record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session) {
   static final String ROOT_EXECUTION_KEY = "spark.sql.execution.root.id";
+  private static final String SESSION_CATALOG_NAME = "spark_catalog";
 
   /** Returns several commands for a multi-insert, and none for a writer of another kind. */
   static List<WriteCommand> findRunning(Path output) {
@@ -135,6 +143,51 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
     return ScalaCalls.getSequence(Attribute.class, plan, "partitionColumns");
   }
 
+  /** Returns whether the command's table no longer reads the files that the command writes. */
+  boolean isTableChanged() {
+    CatalogTable resolved = plan.catalogTable().get();
+    if (!session.catalog().tableExists(resolved.identifier())) {
+      return true;
+    }
+    var current =
+        (CatalogTable)
+            ScalaCalls.callMethod(session.catalog(), "getTableMetadata", resolved.identifier());
+    List<String> columns = listColumns(resolved.dataSchema());
+    return !current.storage().locationUri().equals(resolved.storage().locationUri())
+        || !getFormat(current).equalsIgnoreCase(getFormat(resolved))
+        || !current.bucketSpec().equals(resolved.bucketSpec())
+        || !listColumns(current.partitionSchema()).equals(listColumns(resolved.partitionSchema()))
+        // A column that is added meanwhile is null in the new files.
+        || Collections.indexOfSubList(listColumns(current.dataSchema()), columns) != 0;
+  }
+
+  /** Returns whether the table is one of Spark's own catalog, as opposed to a catalog plugin's. */
+  boolean hasSessionCatalogTable() {
+    return plan.catalogTable()
+        .map(CatalogTable::identifier)
+        .exists(
+            name ->
+                name.catalog().forall(SESSION_CATALOG_NAME::equalsIgnoreCase)
+                    && (!session.conf().contains("spark.sql.catalog." + SESSION_CATALOG_NAME)
+                        || session.catalog().tableExists(name)));
+  }
+
+  private static String getFormat(CatalogTable table) {
+    return table.provider().toString();
+  }
+
+  private static List<String> listColumns(StructType schema) {
+    return Arrays.stream(schema.fields())
+        .map(
+            field ->
+                field.name()
+                    + " "
+                    + CharVarcharUtils.replaceCharVarcharWithString(field.dataType())
+                        .catalogString())
+        .map(column -> column.toLowerCase(Locale.ROOT))
+        .toList();
+  }
+
   boolean hasCatalogPartitions() {
     return session.conf().manageFilesourcePartitions()
         && plan.catalogTable().isDefined()
@@ -150,9 +203,30 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
                 !new Path(partition.location()).equals(getPartitionPath(partition.spec())));
   }
 
-  /** Returns the default paths of the catalog partitions that the command may change. */
-  Stream<Path> listPartitionPaths() {
-    return listCatalogPartitions().stream().map(partition -> getPartitionPath(partition.spec()));
+  /** Returns the default paths of the catalog partitions that {@code commands} may change. */
+  static List<Path> listPartitionPaths(List<WriteCommand> commands) {
+    return commands.stream()
+        .flatMap(
+            command ->
+                command.listCatalogPartitions().stream()
+                    .map(partition -> command.getPartitionPath(partition.spec())))
+        .toList();
+  }
+
+  /** Drops the catalog entries, and no file, of the partitions with these default paths. */
+  void dropPartitionEntries(Set<Path> paths) {
+    for (CatalogTablePartition partition : listCatalogPartitions()) {
+      if (paths.contains(getPartitionPath(partition.spec()))) {
+        ScalaCalls.callMethod(
+            session.catalog(),
+            "dropPartitions",
+            plan.catalogTable().get().identifier(),
+            Nil$.MODULE$.$colon$colon(partition.spec()),
+            /* ignoreIfNotExists */ true,
+            /* purge */ false,
+            /* retainData */ true);
+      }
+    }
   }
 
   private List<CatalogTablePartition> listCatalogPartitions() {
