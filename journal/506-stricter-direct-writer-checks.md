@@ -16,4 +16,4 @@
 **What it found.** In 300 seeds without faults, one fallback copy outlived its version, because another file had claimed the key and was blocked. A verified delete of the version now ends its copy.
 Two other failures were the new check's own: the producer had overwritten the file at its new key.
 
-**What is still excused.** With faults, a request before the reply can fail, so both windows stay. `mayStayHidden` stays too, for a write that is concurrent with a rename to its directory.
+**What is still excused.** With faults, a request before the reply can fail, so both windows stay. `mayStayHidden` stays too, for a write that is concurrent with a rename to its directory, but only if it is also within the window of an earlier delete or rename in the source's tree, whose tombstone may have moved to its key.

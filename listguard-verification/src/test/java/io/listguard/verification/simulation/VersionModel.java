@@ -58,6 +58,11 @@ final class VersionModel {
   private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
   private boolean importRequested;
 
+  /**
+   * For each top-level name, the latest write that a tombstone of an earlier call in it may hide.
+   */
+  private final Map<String, Long> tombstoneNanosByTree = new TreeMap<>();
+
   /** How long after the end of the current call it may cover a direct write. */
   private long laterWindowNanos;
 
@@ -168,6 +173,14 @@ final class VersionModel {
         case DELETE -> applyDelete(call, path);
         case IMPORT -> applyImport(call, path);
       }
+      if (request.kind() == Kind.RENAME || request.kind() == Kind.DELETE) {
+        Stream.of(path, destination)
+            .map(KeyPaths::getTopLevelName)
+            .forEach(
+                tree ->
+                    tombstoneNanosByTree.merge(
+                        tree, call.endNanos() + laterWindowNanos, Math::max));
+      }
     }
     if (request.kind() != Kind.IMPORT && call.endNanos() - call.startNanos() > MIN_ATTEMPT_NANOS) {
       // An attempt that timed out may adopt its operands, whatever its repetition answers.
@@ -276,8 +289,13 @@ final class VersionModel {
   private void applyRename(RecordedCall call, String source, String destination) {
     occupyPath(call, destination);
     vacatePath(call, source);
+    long tombstoneNanos =
+        tombstoneNanosByTree.getOrDefault(KeyPaths.getTopLevelName(source), Long.MIN_VALUE);
     for (VersionState state : findCoveredStates(call)) {
-      state.mayStayHidden |= isConcurrent(state, call) && isUnder(state.version.key(), destination);
+      state.mayStayHidden |=
+          isConcurrent(state, call)
+              && isUnder(state.version.key(), destination)
+              && state.version.writeNanos() <= tombstoneNanos;
       for (String key : state.getPossibleKeys()) {
         if (isAtOrUnder(key, source)) {
           state.movableNanos = Math.min(state.movableNanos, call.startNanos());
