@@ -26,12 +26,21 @@ A direct overwrite of such a file may show too, which the model first missed in 
 
 **Cost.** One more row in partition 0 for each such call, which makes a creation a two-phase commit, and one LIST for each 1,000 objects under the path. Paths under `reconciler.exclusive-paths` have neither. Latency was not measured.
 
-**What remains (c).** An object stays hidden and reported if its directory is renamed or deleted recursively before the import, as does a directory marker, and any object that was written into an authoritative directory.
+**A rename before the import (c).** The object stayed hidden at its key. The rename now queues a second import, which adds it under the new path as a renamed file.
+
+| what could add a deleted file | what excludes it |
+| --- | --- |
+| A delete within the directory, which is recorded by path | The tombstones under both paths count. After a further rename of the directory or an ancestor, the import adds nothing. |
+| The delete of an earlier directory at the old path, whose retained tombstone the rename replaces | The rename reads that date, and only later objects are added. |
+| The producer's own delete or rewrite of the old key | The import starts a lag bound after the rename, and is [watched](527-earlier-write-import-adds-deleted-files.md) like the first. |
+
+`earlierWriteFollowsTheRenameOfANewDirectory` and the five cases of `renamedNewDirectoryShowsNoEarlierWriteThatWasDeleted` failed without it. It costs a read in partition 0 for each directory that is renamed out of a merged one.
+
+**What remains.** An object stays hidden and reported if, before its import, its directory is renamed twice, an ancestor or a subdirectory is renamed, or it is deleted recursively. So does a directory marker.
 
 - After a delete, hidden is the right answer. The object only stays in the bucket, and deleting it would destroy bytes that no listing ever showed to the caller.
-- After a rename, showing it at its old key would bring back a renamed-away path. Adding it under the new path was designed and not built. A gateway's delete of an absent key is recorded by path,
-  so after `mv a b`, `DELETE b/f`, `mv b c` nothing connects that delete to the object `a/f`, and a deleted file would be listed. It needs a tombstone slot for every such delete.
-  `AdjacentDirectWriteTest.earlierWriteFollowsTheRenameOfANewDirectory` is expected to fail.
+- To follow every rename, each rename of any directory would have to find the pending imports at, above and below it. That was not built.
+  `AdjacentDirectWriteTest.earlierWriteFollowsTwoRenamesOfANewDirectory` is expected to fail.
 
 **What it broke.** P25 hides every write that follows the creation, and one of the first 2 s was listed. The simulation's model and `verify faults` had been changed to allow that.
 

@@ -43,6 +43,7 @@ final class MutationPlanner {
   private final ProtectedPaths protectedPaths;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
   private final List<NamespacePath> removedDirectories = new ArrayList<>();
+  private final List<NamespaceChange.Moved> movesFromMerged = new ArrayList<>();
   private final List<String> sourceKeys = new ArrayList<>();
   private final List<String> destinationKeys = new ArrayList<>();
 
@@ -146,7 +147,8 @@ final class MutationPlanner {
       return deleteEmptiedDirectory(inputs.getPosition(step.target().path()), step.request());
     }
     deleteAndRename();
-    return CompletableFuture.completedFuture(MutationResponse.getDefaultInstance());
+    return Futures.runAll(movesFromMerged, moved -> listener.moveImport(transaction, moved))
+        .thenApply(unused -> MutationResponse.getDefaultInstance());
   }
 
   private CompletableFuture<MutationResponse> createFile(
@@ -340,8 +342,11 @@ final class MutationPlanner {
     Entry moved = markRenamed(source, destination, entry, removal.getLatestEpochSecond());
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);
-    listener.recordChange(
-        transaction, new NamespaceChange.Moved(source, destination, moved, removal));
+    var change = new NamespaceChange.Moved(source, destination, moved, removal);
+    listener.recordChange(transaction, change);
+    if (entry.hasDirectory() && inputs.showsDirectWrites(source.parent())) {
+      movesFromMerged.add(change);
+    }
     recordHiddenPrefix(destination, moved);
     String suffix = entry.hasDirectory() ? "/" : "";
     sourceKeys.add(source.toPath().toKey() + suffix);

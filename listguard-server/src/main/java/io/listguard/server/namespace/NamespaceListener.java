@@ -28,6 +28,14 @@ public interface NamespaceListener extends StoreRecords {
   void recordChange(Transaction transaction, NamespaceChange change);
 
   /**
+   * Makes the pending import of a {@link NamespaceChange.PrefixHidden} follow its directory, which
+   * {@code moved} takes out of a merged one. Concurrent calls synchronize on {@code transaction}.
+   */
+  default CompletableFuture<Void> moveImport(Transaction transaction, NamespaceChange.Moved moved) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
    * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
    * {@code timeout}. It never fails. Returns the store date after which the call may return, or 0.
    *

@@ -20,6 +20,7 @@ import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.importer.RenamedImports;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.proto.Removal;
@@ -91,6 +92,11 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public void recordChange(Transaction transaction, NamespaceChange change) {
     recorder.recordChange(transaction, change);
+  }
+
+  @Override
+  public CompletableFuture<Void> moveImport(Transaction transaction, NamespaceChange.Moved moved) {
+    return new RenamedImports(recorder, retained).moveImport(transaction, moved);
   }
 
   @Override

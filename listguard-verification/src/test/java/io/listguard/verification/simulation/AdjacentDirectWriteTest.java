@@ -216,7 +216,6 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
   void earlierWriteFollowsTheRenameOfANewDirectory() {
     bucket.putObject("staging/day/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
@@ -226,6 +225,55 @@ class AdjacentDirectWriteTest {
     assertThat(bucket.getContents())
         .containsEntry("output/direct", "second job")
         .doesNotContainKey("staging/day/direct");
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void earlierWriteFollowsTwoRenamesOfANewDirectory() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.await(client.renameAsync("/staging/day", "/output"));
+    world.await(client.renameAsync("/output", "/archive"));
+
+    assertThat(listFilesWhenIdle()).as("the earlier write").contains("archive/direct");
+  }
+
+  /** The last delays surround the adoption, which follows the rename by about 11 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 8, 9, 10})
+  void renamedNewDirectoryShowsNoEarlierWriteThatWasDeleted(int delaySeconds) {
+    bucket.putObject("staging/day/predecessor", "first job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.await(client.deleteAsync("/staging/day", DeleteMode.RECURSIVE));
+    Stream.of("kept/file", "direct", "before", "before-tree/file", "after", "after-tree/file")
+        .forEach(name -> bucket.putObject("staging/day/" + name, "second job"));
+    world.await(client.createDirectoryAsync("/staging/day"));
+    deleteUnlisted("/staging/day/before");
+    world.await(client.renameAsync("/staging/day", "/output"));
+    bucket.deleteObject("staging/day/direct");
+    world.runFor(Duration.ofSeconds(delaySeconds));
+    deleteUnlisted("/output/after");
+
+    assertThat(listFilesWhenIdle()).containsExactly("output/kept/file", "staging/first");
+  }
+
+  private void deleteUnlisted(String path) {
+    world.await(client.deleteObjectAsync(path));
+    world.await(client.createDirectoriesAsync(path + "-tree"));
+    world.await(client.deleteAsync(path + "-tree", DeleteMode.RECURSIVE));
+  }
+
+  @Test
+  void newDirectoryThatReturnsToItsSecondPathShowsNoEarlierWriteThatWasDeleted() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoriesAsync("/tables/archive"));
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.await(client.renameAsync("/staging/day", "/tables/output"));
+    world.await(client.renameAsync("/tables/output", "/tables/archive/day"));
+    world.await(client.deleteObjectAsync("/tables/archive/day/direct"));
+    world.await(client.renameAsync("/tables/archive/day", "/tables/output"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
   }
 
   @Test
