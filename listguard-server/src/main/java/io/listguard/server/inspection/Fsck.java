@@ -1,5 +1,7 @@
 package io.listguard.server.inspection;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.listguard.common.Units;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.CheckRequest;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The calling side of a consistency check: it walks a subtree page by page, and keeps only the
@@ -63,11 +66,14 @@ public final class Fsck {
   public Report checkSubtree(String path, boolean repair) throws IOException {
     var walk = new Walk(path, getBacklog(path).getPendingCount() == 0, MAX_STORE_ONLY_PAGES);
     walk.checkPages(/* skipsEntries= */ false);
-    // A rename can move a directory from the unvisited part of the subtree to the visited part.
+    // A rename can move an entry from the unvisited part of the subtree to the visited part.
     walk.checkPages(/* skipsEntries= */ false);
     walk.reportSkippedDirectories();
-    Map<Finding, Boolean> findings =
-        confirmFindings(path, walk.suspectPages, repair, /* skipsEntries= */ false);
+    Map<Finding, Boolean> findings = new LinkedHashMap<>();
+    while (!walk.suspectPages.isEmpty()) {
+      findings.putAll(confirmFindings(path, walk.suspectPages, repair, /* skipsEntries= */ false));
+      walk.findRenamedSuspects(findings.keySet());
+    }
     return new Report(walk.entryCount, findings, getBacklog(path));
   }
 
@@ -86,6 +92,7 @@ public final class Fsck {
     private final long maxStoreOnlyPages;
     private final Map<CheckRequest, CheckResult> suspectPages = new LinkedHashMap<>();
     private final Set<Long> checkedIds = new HashSet<>();
+    private long startTimestamp;
     private long entryCount;
     private long pageCount;
     private long storeOnlyPageCount;
@@ -96,7 +103,9 @@ public final class Fsck {
       this.maxStoreOnlyPages = maxStoreOnlyPages;
     }
 
-    /** Checks the directories that no earlier call has visited. */
+    /**
+     * Of a directory that an earlier call has visited, checks the entries written since the start.
+     */
     void checkPages(boolean skipsEntries) throws IOException {
       Deque<CheckRequest> pendingPages =
           new ArrayDeque<>(List.of(CheckRequest.newBuilder().setPath(path).build()));
@@ -110,8 +119,10 @@ public final class Fsck {
             || (page.getStoreOnly() && ++storeOnlyPageCount > maxStoreOnlyPages)) {
           continue;
         }
+        page = page.toBuilder().setChangedSince(checked ? startTimestamp : 0).build();
         CheckResult result =
-            checkPage(page.toBuilder().setIdle(idle).setSkipsEntries(skipsEntries || checked));
+            checkPage(page.toBuilder().setIdle(idle).setSkipsEntries(skipsEntries));
+        startTimestamp = startTimestamp == 0 ? result.getTimestamp() : startTimestamp;
         result.getNextRequestsList().forEach(pendingPages::push);
         entryCount += checked ? 0 : result.getEntryCount();
         if (result.getFindingsCount() > 0) {
@@ -122,6 +133,38 @@ public final class Fsck {
         }
       }
       checkedIds.addAll(visitedIds);
+    }
+
+    /**
+     * Replaces the suspect pages by those to which a rename has moved a file whose finding is not
+     * {@code confirmed}.
+     */
+    void findRenamedSuspects(Set<Finding> confirmed) throws IOException {
+      SetMultimap<String, Long> versionsByObjectKey = HashMultimap.create();
+      suspectPages.values().stream()
+          .flatMap(result -> result.getFindingsList().stream())
+          .forEach(
+              finding -> versionsByObjectKey.put(finding.getObjectKey(), finding.getVersion()));
+      versionsByObjectKey.removeAll("");
+      confirmed.forEach(finding -> versionsByObjectKey.removeAll(finding.getObjectKey()));
+      suspectPages.clear();
+      if (versionsByObjectKey.isEmpty()) {
+        return;
+      }
+
+      checkPages(/* skipsEntries= */ false);
+      Predicate<Finding> isRenamed =
+          finding ->
+              versionsByObjectKey.containsKey(finding.getObjectKey())
+                  && !versionsByObjectKey.containsEntry(
+                      finding.getObjectKey(), finding.getVersion());
+      suspectPages.replaceAll(
+          (page, result) ->
+              result.toBuilder()
+                  .clearFindings()
+                  .addAllFindings(result.getFindingsList().stream().filter(isRenamed).toList())
+                  .build());
+      suspectPages.values().removeIf(result -> result.getFindingsCount() == 0);
     }
 
     void reportSkippedDirectories() {

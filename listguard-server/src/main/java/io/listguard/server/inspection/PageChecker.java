@@ -89,6 +89,7 @@ public record PageChecker(
                 locatePage(request, root, timestamp)
                     .thenCompose(
                         location -> {
+                          result.setTimestamp(timestamp);
                           if (request.getDirectoryId() == 0 && !request.getStoreOnly()) {
                             return storeKeys.checkRoot(root, location);
                           }
@@ -205,6 +206,8 @@ public record PageChecker(
                 if (request.getSkipsEntries()) {
                   return completedFuture(null);
                 }
+                files.removeIf(this::isUnchanged);
+                directories.removeIf(this::isUnchanged);
                 files.forEach(this::checkPlacement);
                 return CompletableFuture.allOf(
                     checkLinks(directories),
@@ -215,6 +218,10 @@ public record PageChecker(
                         this::checkObjects));
               },
               scheduler);
+    }
+
+    private boolean isUnchanged(NamedSlot named) {
+      return named.getSlot().getVersion() <= request.getChangedSince();
     }
 
     private void checkPlacement(NamedSlot file) {
@@ -417,6 +424,7 @@ public record PageChecker(
               .setKind(kind)
               .setPath("/" + getNaturalKey(named))
               .setVersion(version)
+              .setObjectKey(getObjectKey(named))
               .build();
       result.addFindings(finding);
       if (kind == Finding.Kind.UNINDEXED_OBJECT || kind == Finding.Kind.SHADOWED_OBJECT) {

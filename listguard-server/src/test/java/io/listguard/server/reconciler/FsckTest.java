@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.CheckRequest;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.server.bucket.proto.SlotTask;
@@ -18,6 +19,7 @@ import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -202,7 +204,14 @@ class FsckTest {
 
   /** The rename comes after {@code pageCount} requests, so the cases cover every point of a run. */
   @ParameterizedTest
-  @CsvSource({"/z/d,/z/e", "/z,/y", "/z/d,/d", "/z/d,/a/d"})
+  @CsvSource({
+    "/z/d,/z/e",
+    "/z,/y",
+    "/z/d,/d",
+    "/z/d,/a/d",
+    "/z/d/missing,/moved",
+    "/z/d/missing,/a/moved"
+  })
   void findingSurvivesTheRenameOfItsDirectory(String source, String destination)
       throws IOException {
     List.of("/a", "/z", "/z/d").forEach(fixture::createDirectory);
@@ -232,7 +241,6 @@ class FsckTest {
   }
 
   @Test
-  @KnownIssue(id = "tools-b 4", failure = "the findings with a file's rename")
   void findingSurvivesTheRenameOfItsFileIntoAVisitedDirectory() throws IOException {
     List.of("/a", "/z").forEach(fixture::createDirectory);
     fixture.putFile("/z/missing", "m");
@@ -242,12 +250,45 @@ class FsckTest {
     Fsck.Report report =
         new Fsck(
                 request -> fixture.sendOverlay(request.toBuilder()),
-                delay -> fixture.renamePath("/z/missing", "/a/missing"),
+                delay -> {
+                  if (fixture.listKeys().contains("z/missing")) {
+                    fixture.renamePath("/z/missing", "/a/missing");
+                  }
+                },
                 progress -> {})
             .checkSubtree("/", /* repair= */ false);
 
     assertThat(report.findings().keySet())
         .as("the findings with a file's rename")
+        .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
+  }
+
+  @Test
+  @KnownIssue(id = "tools-b 4", failure = "the findings with a rename in each pass")
+  void findingSurvivesARenameOfItsFileInEachPass() throws IOException {
+    fixture.createDirectory("/z");
+    fixture.putFile("/z/missing", "m");
+    fixture.bucket.deleteObject(fixture.explainPath("/z/missing").getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    List<String> paths = new ArrayList<>(List.of("/z/missing", "/missing"));
+    Fsck.Connection connection =
+        request -> {
+          CheckRequest page = request.getCheck();
+          // The file leaves each directory just before the page of its entries is read.
+          if (page.getDirectoryId() != 0
+              && !page.getStorePage()
+              && page.getIndexedNamesList().isEmpty() == paths.get(0).equals("/missing")) {
+            fixture.renamePath(paths.get(0), paths.get(1));
+            Collections.reverse(paths);
+          }
+          return fixture.sendOverlay(request.toBuilder());
+        };
+
+    Fsck.Report report =
+        new Fsck(connection, delay -> {}, progress -> {}).checkSubtree("/", /* repair= */ false);
+
+    assertThat(report.findings().keySet())
+        .as("the findings with a rename in each pass")
         .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
   }
 
