@@ -146,7 +146,7 @@ public final class OpenFile {
             failure.getCode() == ErrorCode.NOT_FOUND
                     || failure.getCode() == ErrorCode.PRECONDITION_FAILED
                 ? request
-                    .apply(path.toKey(), getObjectEtag(location))
+                    .apply(path.toKey(), getNaturalEtag(location))
                     .exceptionallyCompose(unused -> accessFallback(request))
                     .exceptionallyCompose(unused -> result)
                 : result);
@@ -155,7 +155,7 @@ public final class OpenFile {
   private <T> CompletableFuture<T> accessFallback(
       BiFunction<String, String, CompletableFuture<T>> request) {
     FileEntry last = location;
-    return findFallback(isStaged(last) ? last.toBuilder().setObjectKey(path.toKey()).build() : last)
+    return findFallback(last)
         .thenCompose(
             found -> {
               FileEntry fallback = found.orElseThrow();
@@ -164,15 +164,19 @@ public final class OpenFile {
             });
   }
 
-  /** Returns {@code file} at the staging key of its fallback copy, if it has one. */
+  /**
+   * Returns {@code file} at the staging key of its fallback copy, if it has one. A staged file may
+   * instead have a copy with another ETag at its path's key.
+   */
   private CompletableFuture<Optional<FileEntry>> findFallback(FileEntry file) {
     return context
         .namespace()
         .findFallback(
             FallbackRequest.newBuilder()
                 .setPath(path.toString())
-                .setObjectKey(file.getObjectKey())
-                .setObjectEtag(getObjectEtag(file))
+                .setObjectKey(isStaged(file) ? path.toKey() : file.getObjectKey())
+                .setObjectEtag(getNaturalEtag(file))
+                .setFileEtag(isStaged(file) ? file.getEtag() : "")
                 .build())
         .thenApply(
             found ->
@@ -186,6 +190,14 @@ public final class OpenFile {
 
   private static boolean isStaged(FileEntry file) {
     return file.getObjectKey().startsWith(NamespacePath.RESERVED_NAME + "/");
+  }
+
+  /**
+   * Returns the ETag at the file's natural key. The index knows if a staged file's copy has
+   * another.
+   */
+  private static String getNaturalEtag(FileEntry file) {
+    return isStaged(file) ? file.getEtag() : getObjectEtag(file);
   }
 
   private static String getObjectEtag(FileEntry file) {

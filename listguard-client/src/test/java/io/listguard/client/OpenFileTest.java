@@ -7,11 +7,12 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.protocol.wire.FileEntry;
-import io.listguard.testing.KnownIssue;
+import io.listguard.protocol.wire.Response;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,12 @@ class OpenFileTest {
 
   @BeforeEach
   void openFile() {
-    index.file = FileEntry.newBuilder().setLength(1).setEtag("a").setObjectKey("staging").build();
+    index.file =
+        FileEntry.newBuilder()
+            .setLength(1)
+            .setEtag("a")
+            .setObjectKey(".listguard/staging/key")
+            .build();
     file = index.scheduler.await(index.configureClient().store(store).build().openAsync("/file"));
   }
 
@@ -61,12 +67,23 @@ class OpenFileTest {
   }
 
   @Test
-  @KnownIssue(id = "connectors 14", failure = "PRECONDITION_FAILED")
   void readsACopyWithAnotherEtagAfterTheFileIsReplaced() {
     index.file = index.file.toBuilder().setEtag("b").setObjectKey("other").build();
     etagsByKey.put("file", "a-copy");
+    var response = Response.newBuilder();
+    response
+        .getOverlayBuilder()
+        .getFallbackObjectBuilder()
+        .setObjectKey("file")
+        .setObjectEtag("a-copy");
+    index.replyOverride =
+        request ->
+            Optional.of(CompletableFuture.completedFuture(response.build()))
+                .filter(unused -> request.getOverlay().getFindFallback().getFileEtag().equals("a"));
 
     assertThat(readByteOrErrorCode()).isEqualTo("a");
+    etagsByKey.put("file", "b");
+    assertThat(readByteOrErrorCode()).isEqualTo("PRECONDITION_FAILED");
   }
 
   @Test

@@ -23,6 +23,7 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.CopyEtags;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
@@ -424,11 +425,33 @@ public record DirectChanges(
             });
   }
 
+  /** Returns another object with the bytes of the version that a reader has not found. */
+  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(FallbackRequest request) {
+    if (request.getFileEtag().isEmpty()) {
+      return findFallbackCopy(request);
+    }
+    return new CopyEtags(new RowFinder(probe.scheduler(), index, rowKeys))
+        .findCopyEtag(request.getObjectKey(), request.getFileEtag())
+        .thenCompose(
+            etag -> {
+              if (etag.isEmpty()) {
+                return findFallbackCopy(request);
+              }
+              FallbackObject copy =
+                  FallbackObject.newBuilder()
+                      .setObjectKey(request.getObjectKey())
+                      .setObjectEtag(etag.get())
+                      .build();
+              return findFallbackCopy(request.toBuilder().setObjectEtag(etag.get()).build())
+                  .thenApply(fallback -> Optional.of(fallback.orElse(copy)));
+            });
+  }
+
   /**
    * Returns a fallback copy of the version that a reader has not found. There is none if a direct
    * overwrite preceded the rename, because the file then has the newer bytes.
    */
-  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(FallbackRequest request) {
+  private CompletableFuture<Optional<FallbackObject>> findFallbackCopy(FallbackRequest request) {
     String key = request.getObjectKey();
     return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
         .findCopies(List.of(key))

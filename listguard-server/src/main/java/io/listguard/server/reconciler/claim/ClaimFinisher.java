@@ -9,6 +9,7 @@ import io.listguard.server.bucket.marker.MarkerRows;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ClaimRows;
+import io.listguard.server.bucket.rows.CopyEtags;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
@@ -143,7 +144,9 @@ public record ClaimFinisher(
       } else {
         Entry entry = view.getSlot(write.getName()).getEntry();
         view.requireUnchanged(transaction, write.getName());
-        transaction.relocateEntry(slot, moveToCopy(entry, observed));
+        Entry moved = moveToCopy(entry, observed);
+        transaction.relocateEntry(slot, moved);
+        CopyEtags.recordCopy(transaction, rowKeys, moved.getFile());
         sources.put(
             slot,
             new WorkRecorder.ReleasedFile(
