@@ -20,9 +20,11 @@ import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.reconciler.prune.RetainedTombstoneSweeper;
+import io.listguard.server.upload.RevocationDelay;
 import io.listguard.server.upload.StagingCollector;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +61,12 @@ record ReconcilerScheduler(
       Map<WorkQueue, WorkScanner.Handler> handlers,
       StagingCollector staging,
       RetainedTombstoneSweeper sweeper) {
-    Map<WorkQueue, WorkScanner.Handler> guarded = requireOwnership(handlers);
+    var revocationDelay = new RevocationDelay(index, config.leaseDuration());
+    Map<WorkQueue, WorkScanner.Handler> delayed = new LinkedHashMap<>(handlers);
+    delayed.computeIfPresent(
+        WorkQueue.UPLOAD_LEASES,
+        (queue, handler) -> rows -> handler.handleRows(revocationDelay.selectRevocable(rows)));
+    Map<WorkQueue, WorkScanner.Handler> guarded = requireOwnership(delayed);
     var directoryScanner =
         new WorkScanner(
             config,
@@ -72,7 +79,14 @@ record ReconcilerScheduler(
             Maps.filterKeys(guarded, DIRECTORY_QUEUES::contains));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
     runPeriodically(shortInterval, ownership::refreshState);
-    runPeriodically(shortInterval, directoryScanner::startScans);
+    runPeriodically(
+        shortInterval,
+        () -> {
+          rowKeys.getPartitions().stream()
+              .filter(partition -> leadsPartition(partition) && ownership.isRecentlyVerified())
+              .forEach(revocationDelay::recordLeadership);
+          return directoryScanner.startScans();
+        });
     runPeriodically(shortInterval, createImportScanner(guarded)::startScans);
     startStaggeredScans(
         Maps.filterKeys(

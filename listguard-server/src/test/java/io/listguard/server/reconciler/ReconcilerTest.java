@@ -308,6 +308,31 @@ class ReconcilerTest {
   }
 
   @Test
+  void leaseThatExpiresWhileTheIndexRefusesClientsCanBeRenewedAfterwards() {
+    fixture.world.runFor(LAG.multipliedBy(4));
+    UploadLease lease = fixture.requestLease(0);
+    FileEntry.Builder staged = fixture.stageObject(lease, "stream");
+    Duration duration = Duration.ofMillis(lease.getDurationMillis());
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    // The nodes serve for reconciler.ownership-grace, and then refuse every call.
+    for (int i = 0; i < 23; i++) {
+      fixture.world.runFor(Duration.ofSeconds(5));
+      fixture.requestLease(lease.getLeaseId());
+    }
+    fixture.world.runFor(duration.multipliedBy(4));
+    fixture.disconnectedIncarnation = 0;
+    for (int nodeId : SimulatedCluster.NODE_IDS) {
+      var reconciler = fixture.getCluster().getNode(nodeId).services().reconciler();
+      fixture.world.await(reconciler.checkBucketOwnership());
+    }
+    fixture.world.runFor(duration.dividedBy(4));
+
+    assertThat(fixture.requestLease(lease.getLeaseId())).isEqualTo(lease);
+    fixture.commitFile("/file", staged);
+    fixture.assertConvergesTo(Map.of("file", "stream"));
+  }
+
+  @Test
   void clientCannotCommitAnotherObject() {
     FileEntry.Builder staged = fixture.stageObject(fixture.requestLease(0), "once");
     fixture.commitFile("/f", staged);
