@@ -13,6 +13,6 @@ reads the revocations from it, and refuses such a token's admin and restore requ
 
 A cluster of an earlier release that was never upgraded has left its revocations only in its backups. Its bucket is the same whether or not the token was revoked, so the token works until the restore has read the backup to its end.
 
-**Tests.** `RestoreOfAccessRulesTest.aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore`. The three cases of `aRevokedInitialAdminIsRefusedBeforeTheRestore` failed without the second fix.
+**Tests.** `RestoreOfAccessRulesTest.aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore`. The four cases of `aRevokedInitialAdminIsRefusedBeforeTheRestore` failed without the second fix.
 
 **Cost.** Such tokens must be issued again. Until a cluster first owns the bucket, admin requests with an initial token need the store: up to two LISTs and one GET a second on each node.

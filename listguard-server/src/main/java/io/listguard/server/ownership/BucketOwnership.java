@@ -442,14 +442,14 @@ public final class BucketOwnership {
         : readRows().thenApply(rows -> rows.containsKey(confirmation));
   }
 
-  /** Returns the revocations of the owners that this cluster has replaced, or would replace. */
+  /** Returns the revocations of the owners that preceded this index. */
   CompletableFuture<List<String>> readInheritedRevocations() {
     return readRows()
         .thenCompose(
             rows ->
                 rows.containsKey(INTENT)
                     ? completedFuture(List.of())
-                    : objects.readOtherRevocations())
+                    : objects.readListedRevocations())
         // A takeover records the terms of an object before it deletes that object.
         .thenCompose(
             listed ->

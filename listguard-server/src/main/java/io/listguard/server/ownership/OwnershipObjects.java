@@ -214,9 +214,13 @@ public record OwnershipObjects(
         failure -> completedFuture(false));
   }
 
-  CompletableFuture<List<String>> readOtherRevocations() {
+  CompletableFuture<List<String>> readListedRevocations() {
     return listObjects()
-        .thenCompose(listing -> Futures.mapAll(listing.others(), this::readTerms))
+        .thenCompose(
+            listing ->
+                Futures.mapAll(
+                    Stream.concat(listing.own().stream(), listing.others().stream()).toList(),
+                    this::readTerms))
         .thenApply(
             found ->
                 found.stream()

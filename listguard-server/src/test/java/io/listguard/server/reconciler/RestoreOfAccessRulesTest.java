@@ -208,13 +208,13 @@ class RestoreOfAccessRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "15, false", "15, true"})
-  void aRevokedInitialAdminIsRefusedBeforeTheRestore(int lagCount, boolean restoreHasBegun)
-      throws IOException {
+  @CsvSource({"0, 2, false", "15, 2, false", "15, 2, true", "15, 1, false"})
+  void aRevokedInitialAdminIsRefusedBeforeTheRestore(
+      int lagCount, long incarnation, boolean restoreHasBegun) throws IOException {
     createAdminToken("a".repeat(16));
     revokeInitialAdmin();
     fixture.world.runFor(LAG.multipliedBy(lagCount));
-    replaceCluster(2);
+    replaceCluster(incarnation);
     if (restoreHasBegun) {
       connection.sendRequest(BackupRequest.newBuilder().setBeginRestore("backup"));
     }
