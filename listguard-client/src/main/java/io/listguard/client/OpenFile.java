@@ -91,10 +91,22 @@ public final class OpenFile {
     }
     return Calls.start(
         () ->
-            accessObject(
-                (key, etag) ->
-                    new AttributeReader(context.store().get(), key, etag)
-                        .readHead(summary, includeTags)));
+            preferFallback(file)
+                .thenCompose(
+                    unused ->
+                        accessObject(
+                            (key, etag) ->
+                                new AttributeReader(context.store().get(), key, etag)
+                                    .readHead(summary, includeTags))));
+  }
+
+  /**
+   * A producer may have written the same bytes, with other attributes, at a renamed file's old key.
+   */
+  private CompletableFuture<Void> preferFallback(FileEntry file) {
+    return isStaged(file) || file.getObjectKey().equals(path.toKey())
+        ? completedFuture(null)
+        : findFallback(file).thenAccept(found -> found.ifPresent(copy -> location = copy));
   }
 
   /**

@@ -381,7 +381,8 @@ public record DirectChanges(
 
   /**
    * Returns the source to copy for each of the renamed files {@code names} that has a fallback
-   * copy, and whose old key no longer has a version that precedes the rename.
+   * copy. While its old key has a version that precedes the rename, that is the source, up to the
+   * date in its {@code rename_epoch_second}.
    */
   public CompletableFuture<Map<String, FileEntry>> findFallbackSources(
       DirectoryView view, Collection<String> names) {
@@ -398,7 +399,18 @@ public record DirectChanges(
                   });
               return findCoveredSources(view, List.copyOf(sources.keySet()));
             })
-        .thenApply(covered -> Maps.filterKeys(sources, name -> !covered.containsKey(name)));
+        .thenApply(
+            covered -> {
+              for (String name : covered.keySet()) {
+                Entry entry = view.getSlot(name).getEntry();
+                sources.put(
+                    name,
+                    entry.getFile().toBuilder()
+                        .setRenameEpochSecond(view.directory().getRenameSecond(entry))
+                        .build());
+              }
+              return sources;
+            });
   }
 
   /** Returns the copy of the latest version that each of the renamed files {@code names} had. */

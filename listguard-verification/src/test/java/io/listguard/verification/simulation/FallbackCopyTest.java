@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
@@ -12,6 +13,7 @@ import io.listguard.client.listing.ListOptions;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -449,5 +451,43 @@ class FallbackCopyTest {
     }
 
     assertConvergesTo(Map.of("stage9/day/part", "first", "staging/day/part", "second job"));
+  }
+
+  @Test
+  void batchThatRenamesAFileTwiceCopiesIt() {
+    world.await(client.createDirectoriesAsync("/work"));
+    world.await(
+        client.applyAsync(
+            new Batch()
+                .rename("/staging/day/part", "/work/first", /* overwrite= */ false)
+                .rename("/work/first", "/work/second", /* overwrite= */ false)));
+    bucket.putObject("staging/day/part", "second job");
+
+    assertConvergesTo(Map.of("work/second", "first", "staging/day/part", "second job"));
+  }
+
+  private void rewriteWithMetadata() {
+    bucket.putObject("staging/day/part", "first", new ObjectMetadata("", Map.of("job", "second")));
+  }
+
+  @Test
+  void renamedFileShowsNoAttributeOfALaterWriteOfItsBytes() {
+    renamePath("/staging", "/output");
+    rewriteWithMetadata();
+    OpenFile file = world.await(client.openAsync("/output/day/part"));
+
+    assertThat(world.await(file.readMetadata()).userMetadata()).isEmpty();
+  }
+
+  @Test
+  void copyTakesNoAttributeOfALaterWriteThatOnlyHeadShows() {
+    renamePath("/staging/day/part", "/output");
+    bucket.getControl().configure(Map.of("simulator.list-lag", LAG.toSeconds() + "s"));
+    world.runFor(LAG.minusSeconds(2));
+    rewriteWithMetadata();
+
+    assertConvergesTo(Map.of("output", "first", "staging/day/part", "first"));
+    assertThat(bucket.awaitRequest(store -> store.headObject("output")).metadata().userMetadata())
+        .doesNotContainKey("job");
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store request that may be sent once its claim is committed with a new deadline.
  *
- * @param source the file to write; the default instance for a marker or a delete
+ * @param source the file to write; the default instance for a marker or a delete. If it has a
+ *     {@code rename_epoch_second}, a later version of its natural key is not copied.
  * @param change adds the conditions of the claim, and the writes that go with it
  * @param failure why the request has failed, in the result of {@link ClaimSender#runAttempts}
  */
@@ -21,6 +22,11 @@ public record ClaimAttempt(
     @Nullable Throwable failure) {
   public ClaimAttempt(String key, Claim claim, FileEntry source, Consumer<Transaction> change) {
     this(key, claim, source, change, null);
+  }
+
+  /** Returns {@code file} as a source of which any version with its ETag may be copied. */
+  public static FileEntry toSource(FileEntry file) {
+    return file.toBuilder().clearRenameEpochSecond().build();
   }
 
   ClaimAttempt withFailure(Throwable cause) {

@@ -116,7 +116,7 @@ public final class ClaimSender {
             .setId(CopyOrigin.ofFile(slot.getEntry()).createClaimId(scheduler.getRandom()))
             .setWrite(write)
             .build(),
-        slot.getEntry().getFile(),
+        ClaimAttempt.toSource(slot.getEntry().getFile()),
         change.andThen(owned::requireAbsent).andThen(owned::putEmpty));
   }
 
@@ -146,7 +146,7 @@ public final class ClaimSender {
     return new ClaimAttempt(
         key,
         claim.build(),
-        file.getFile(),
+        ClaimAttempt.toSource(file.getFile()),
         transaction -> {
           owned.requireAbsent(transaction);
           owned.putEmpty(transaction);

@@ -126,6 +126,13 @@ public record CopyAttributes(
           Kind.PRECONDITION_FAILED,
           "The source has ETag " + head.summary().etag() + ", not " + expectedEtag);
     }
+    // A store may round a date up in HEAD, and down in LIST.
+    if (file.getRenameEpochSecond() != 0
+        && StagingKeys.isNaturalKey(file.getObjectKey())
+        && head.summary().lastModified().getEpochSecond() > file.getRenameEpochSecond() + 1) {
+      throw new ObjectStoreException(
+          Kind.PRECONDITION_FAILED, "The source was written again after its rename");
+    }
     if (head.missingMetadataCount() > 0) {
       throw new ObjectStoreException(
           Kind.REJECTED,

@@ -170,6 +170,7 @@ public record ClaimDecider(
       return marker != null
           ? MarkerRows.toSource(marker)
           : view.map(live -> live.getSlot(claim.getWrite().getName()).getEntry().getFile())
+              .map(ClaimAttempt::toSource)
               .orElse(FileEntry.getDefaultInstance());
     }
 

@@ -28,8 +28,10 @@ import io.listguard.server.ownership.BucketOwnership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,7 +61,7 @@ public record RenamedSourceCopier(
 
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishRenames}. */
   public CompletableFuture<Long> copySources(List<Rename> renames, Duration timeout) {
-    List<Rename> exposed = renames.stream().filter(this::mayHaveDirectWriters).toList();
+    List<Rename> exposed = selectExposed(renames);
     if (exposed.isEmpty() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
       return completedFuture(0L);
     }
@@ -92,6 +94,19 @@ public record RenamedSourceCopier(
             .thenRun(outageTimer::cancel),
         reply);
     return reply.thenApply(unused -> walk.latestCutoffSecond.get());
+  }
+
+  /** A batch can rename an entry again from a directory that has no direct writers. */
+  private List<Rename> selectExposed(List<Rename> renames) {
+    List<Rename> exposed = new ArrayList<>();
+    Set<String> destinations = new HashSet<>();
+    for (Rename rename : renames) {
+      if (mayHaveDirectWriters(rename) || destinations.contains(rename.getSource().getPath())) {
+        exposed.add(rename);
+        destinations.add(rename.getDestination().getPath());
+      }
+    }
+    return exposed;
   }
 
   private boolean mayHaveDirectWriters(Rename rename) {
