@@ -1,6 +1,6 @@
 # Four known bugs that stay open
 
-Each has a test in `StoreLimitsTest` that is expected to fail. No code was changed for them.
+Each has a test in `StoreLimitsTest` that is expected to fail.
 
 | bug | why it stays |
 | --- | --- |
@@ -9,6 +9,23 @@ Each has a test in `StoreLimitsTest` that is expected to fail. No code was chang
 | K25: an overwrite within W of a direct write | The object's date does not say which came first. Deleting it could lose a later write. |
 | K35: a key that a directory's rename makes longer than 1,024 bytes | The store cannot hold it. A refusal needs the longest key under the directory, which the index does not know for a merged one. |
 | K41: the lag alarm after a direct delete | A copy that is acknowledged and then missing from LIST and HEAD looks the same if it was deleted directly and if the store lags. The alarm names both causes. |
+
+## K15: an attempt, and why no fix exists
+
+**Attempt.** A build whose sweep never prunes a retained tombstone passed `deletedFileStaysHiddenAtAnyLag`, and failed `RetainedTombstoneTest.tombstoneIsPrunedOnlyAfterASecondVerification`. The index would keep a row for every file that was ever deleted, so it was discarded.
+
+**Proof.** Take two histories in which the store first shows the object `d/f`, dated t, to a listing long after t. In one, a client deleted `d/f`, and a stale replica has returned. In the other nobody deleted it, and the store was late in listing it.
+The first must hide the file and the second must list it. Once the tombstone is pruned, the index is the same in both, and so are the store's answers.
+A summary, such as a date before which unindexed objects are hidden, only moves the wrong answer to the second history. The brief requires the pruning, and promises nothing past the lag bound.
+
+## K41: an attempt, and why no fix exists
+
+**Attempt.** A build raised the alarm for a missing copy only if HEAD showed it, or if it was missing a second time. It passed `directDeleteOfAnUnverifiedCopyRaisesNoLagAlarm`.
+It raised no alarm in a store whose listings and reads lag 3.5 L, where the unchanged build does: the HEAD before each copy leaves a cached 404. A missed alarm is worse than a false one, so it was discarded.
+
+**Proof.** In one history a producer deletes the copy. In the other the store does not show it for longer than the bound. LIST and HEAD miss it in both, the copy is repeated, and the store then shows only the second copy. The answers never differ, and P34 requires the alarm in the second.
+
+## Leads
 
 Two leads of an independent tester (a model) were read and not run, because neither loses data or gives a wrong answer:
 

@@ -29,6 +29,8 @@ Imported directories, and the part of a directory that is not deleted within two
 
 **Tests.** In `DirectWriteLossTest`, two delays each of `rewriteAfterARecursiveDeleteSurvives` and `rewriteAfterTheDeleteOfAClientsFileSurvives`, and `oldKeyThatItsProducerHasDeletedGetsNoDelete`, failed before the fix.
 `rewriteThatNoRequestShowsSurvivesARename` and `...ARecursiveDelete` aim at the windows that remain. A rename's DELETE comes about 3.5 L after the call, as it did before; the manual said 2 L.
+So the fallback copies did not lengthen it: in a simulated cluster with a lag bound of 4 s, the old key was deleted 26.4 to 26.5 s after the rename of a file or a directory, both at 7cc3334 and with them (three seeds each).
+An earlier DELETE would not shorten the exposure either. Only the writes of the last L before it are at risk, and that interval would move towards the reply, when a producer's next write is likeliest.
 
 `bin/simulate --step 3 2 400` lost 13 of 6,329 direct writes before entries 500 to 508, and 10 of 6,284 with all but the retry of entry 508. An earlier version lost 17, so the sample shows no difference.
 Five seeds raised a lag alarm before, and none after. `verify faults` was not compared.

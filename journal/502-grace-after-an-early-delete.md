@@ -10,7 +10,9 @@ A copy before the DELETE does not help here, because it reads only what the stor
 **What cannot be fixed.** Take a DELETE at time T on a store without conditions, and an overwrite just before T that no read shows yet. The answers equal those of the history without the overwrite, which needs the DELETE.
 If T precedes the reply, the lost write is concurrent with the delete (P28). Otherwise it may follow the reply (K1). The first is the smaller loss, since the client was deleting that file.
 
-**What else remains.** If the copy is refused, or takes over a third of the client's timeout, the DELETE is sent without it. Older clients do not ask for the copy.
+**The rest of review-b 1.** If the copy is refused, or takes over a third of the client's timeout, the DELETE is sent without it. A copy that fails for another reason is repeated until then (entry 610). Older clients do not ask for the copy.
+Without a copy, the key has the only bytes, so an open reader needs the DELETE to wait for L. The producer may write the key just before that DELETE, with answers that equal those of the history without the write.
+So either the reader gets an error, or a write that followed the call is lost. The index does not know of open readers, so it cannot choose for each file, and it chooses the error.
 
 **Tests.** `FallbackCopyTest.openFileOutlastsTheEarlyDeleteOfItsObject` and `DirectWriteLossTest.concurrentOverwriteThatHeadShowsSurvivesTheDelete` failed before the fix.
 `concurrentOverwriteThatNoRequestShowsSurvivesTheDelete` and `fileWhoseCopyIsRefusedKeepsTheDeleteGrace` are expected to fail.
