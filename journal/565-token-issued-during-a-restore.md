@@ -11,7 +11,8 @@
 **The rest of K30.** The revoked token stayed valid until the restore ended, and could manage tokens and nodes or run the restore. Now a cluster that has never owned the bucket
 reads the revocations from it, and refuses such a token's admin and restore requests. `restore` and `recover` take `--config`, so the refusal comes before the takeover and has a remedy ([tools 9](390-revocations-after-backup.md)).
 
-A cluster of an earlier release that was never upgraded has left its revocations only in its backups. Its bucket is the same whether or not the token was revoked, so the token works until the restore has read the backup to its end.
+A cluster of an earlier release that was never upgraded has left its revocations only in its backups. Its bucket is the same whether or not the token was revoked, so no fix exists before the restore, and the token works until the restore ends.
+`anInitialAdminThatAnEarlierReleaseRevokedIsRefusedBeforeTheRestore` is marked as expected to fail.
 
 **Tests.** `RestoreOfAccessRulesTest.aTokenThatTheRevokedInitialAdminMayHaveIssuedEndsWithTheRestore`. The four cases of `aRevokedInitialAdminIsRefusedBeforeTheRestore` failed without the second fix.
 

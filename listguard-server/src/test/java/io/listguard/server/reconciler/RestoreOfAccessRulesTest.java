@@ -28,6 +28,7 @@ import io.listguard.server.rpc.OwnershipCheck;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,16 +165,36 @@ class RestoreOfAccessRulesTest {
         .containsExactly("gateway", "a".repeat(16));
   }
 
-  @Test
-  void aRecoveryKeepsARevocationThatOnlyTheIndexHad() throws IOException {
-    var tokens =
-        TokenList.newBuilder().addActive(TokenSigner.INITIAL_ADMIN).addRevokedIds("gateway");
+  /** Revokes {@code id} as an earlier release did, with no object. */
+  private void revokeInIndex(String id) {
+    var tokens = TokenList.newBuilder().addRevokedIds(id);
     fixture.awaitCall(
         node -> {
           Transaction transaction = node.namespace().getIndex().beginTransaction();
           transaction.putRow(0, Table.TOKENS.newKey().build(), tokens.build().toByteString());
           return transaction.commit();
         });
+  }
+
+  @Test
+  @KnownIssue(id = "K30", failure = "the request of a token that an earlier release revoked")
+  void anInitialAdminThatAnEarlierReleaseRevokedIsRefusedBeforeTheRestore() {
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    revokeInIndex("initial-admin");
+    replaceCluster(2);
+    fixture.world.runFor(IDLE_DURATION);
+
+    assertThat(
+            catchThrowable(
+                () -> fixture.awaitCall(node -> listTokens(node, TokenSigner.INITIAL_ADMIN))))
+        .as("the request of a token that an earlier release revoked")
+        .isNotNull()
+        .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aRecoveryKeepsARevocationThatOnlyTheIndexHad() throws IOException {
+    revokeInIndex("gateway");
     fixture.world.runFor(IDLE_DURATION);
     replaceCluster(2);
     Restore.recoverFromBucket(connection, difference -> {});
