@@ -26,3 +26,6 @@ The repetitions are in the node's memory, and end with it. While a 404 is cached
 **Tests.** In `FallbackCopyTest`, `expiredCopyIsRepeatedBeforeTheReply`, `copyThatMeetsACachedAbsenceIsRepeated`, `failedListingOfARenamedDirectoryIsRepeated` and both cases of `overwriteThatTheEntryMissesSurvivesAnotherOverwrite` failed before the fix.
 
 **Cost.** One more index read for each page of copies. A rename waits up to its timeout for a copy that is being repeated. That includes an object that its producer wrote and deleted within the last lag bound, and that LIST still shows.
+
+**Lost direct writes.** `bin/simulate --step 3 2 600` lost 16 of 9,441 direct writes before entries 507, 509, 510 and 610 to 620, and 13 of 9,583 with all but the last section of entry 616. An intermediate version lost 20 of 9,370, so the sample shows no difference.
+Seeds 24821 and 99311 pass. The fixes change each seed's timing, so that alone proves little.

@@ -15,4 +15,17 @@
 **Test.** All seven cases of `FallbackCopyTest.fileThatIsRenamedBackSurvivesAChangeOfItsKeyInBetween` failed before the fix.
 `DirectWriterTest.fileThatIsRenamedBackFollowsNoDeletedObject` expected the returned file to vanish, which was this bug. It keeps that expectation for a file without a fallback copy, and otherwise requires the file's own bytes.
 
-**Cost.** One index read in the check of a returned file. Reads of a file that needs the restore wait for it.
+**Cost.** One index read in the check of a returned file.
+
+## Four gaps in that fix
+
+Another independent tester (a model) found them on real processes.
+
+| ID | symptom | cause and fix | test in `FallbackCopyTest` |
+| --- | --- | --- | --- |
+| review-g 1 | After a rollback of the file and then of its parent, the file took the later bytes or vanished. | The first return's check trusted a LIST from within L of the second. It now waits until the last rename has settled. | `checkOfAnEarlierReturnTrustsNoStaleListing` |
+| review-g 2 | A file whose entry missed an overwrite was unreadable after a rollback and a third rename. | The overwrite's copy had the first rename's date, and the last one's was required. The first now suffices. | `overwriteThatTheEntryMissesSurvivesARollbackAndARename` |
+| review-g 3 | Reads of a returned file waited for its restore. | The client asked for no fallback copy of a file at its own key. It now does, at one more request for each failed read. | `returnedFileIsReadBeforeItsRestore` |
+| review-g 4 | A returned file got the metadata of a write of the same bytes. | The check accepted the ETag. It now goes by the date. Until the restore, about 3 L, the later metadata still shows. | `returnedFileTakesNoAttributeOfAWriteOfItsBytesInBetween` |
+
+Each test failed before its fix.

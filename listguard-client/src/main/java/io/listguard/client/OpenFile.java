@@ -251,7 +251,8 @@ public final class OpenFile {
 
   /**
    * Adopts the location in {@code entry}, and waits for the store if that is the one that failed. A
-   * producer may have reused the old key of a renamed file, which then has a fallback copy.
+   * producer may have reused the old key of a renamed file, which then has a fallback copy, also if
+   * it was renamed back.
    */
   private CompletableFuture<Void> relocate(Entry entry, FileEntry tried, int attempt) {
     FileEntry current = entry.getFile();
@@ -265,7 +266,7 @@ public final class OpenFile {
     }
     CompletableFuture<Void> delay =
         Futures.backOff(context.scheduler(), attempt, INITIAL_DELAY, MAX_DELAY);
-    return isStaged(current) || current.getObjectKey().equals(path.toKey())
+    return isStaged(current)
         ? delay
         : findFallback(current)
             .thenAcceptBoth(delay, (fallback, unused) -> location = fallback.orElse(current));

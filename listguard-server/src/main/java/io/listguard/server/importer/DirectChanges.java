@@ -20,6 +20,7 @@ import io.listguard.server.bucket.queue.PendingSlot;
 import io.listguard.server.bucket.queue.Problems;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
+import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ChangeBatch;
@@ -71,6 +72,7 @@ public record DirectChanges(
     ReconcilerKeys rowKeys,
     WorkRecorder recorder,
     StoreProbe probe,
+    StoreClock clock,
     ReconcilerMonitor monitor,
     StoreFilter filter) {
   /** The {@code suspect_version} of a task that makes the first check of a file. */
@@ -157,9 +159,11 @@ public record DirectChanges(
    */
   public CompletableFuture<Void> checkSuspects(
       DirectoryView view,
-      List<PendingSlot> suspects,
+      List<PendingSlot> tasks,
       ChangeBatch changes,
       Function<List<PendingSlot>, CompletableFuture<Void>> restorer) {
+    List<PendingSlot> suspects =
+        tasks.stream().filter(task -> isSettled(view, task.name())).toList();
     List<String> keys = Lists.transform(suspects, suspect -> view.prefix() + suspect.name());
     return probe
         .observeNames(view.prefix(), keys)
@@ -180,6 +184,15 @@ public record DirectChanges(
   }
 
   /**
+   * Within a lag bound of a file's return, the store may not show what changed while it was away.
+   */
+  private boolean isSettled(DirectoryView view, String name) {
+    Entry file = view.getSlot(name).getEntry();
+    return view.directory().getRenameSecond(file) == 0
+        || clock.isSettled(view.directory().getRenameDates().findLastRename(file));
+  }
+
+  /**
    * Returns those of the renamed files {@code names} that have a fallback copy, and whose keys have
    * no version of theirs in {@code objects}.
    */
@@ -193,9 +206,7 @@ public record DirectChanges(
                   Slot slot = view.getSlot(name);
                   ObjectSummary object = objects.get(slot.getEntry().getFile().getObjectKey());
                   return view.directory().getRenameSecond(slot.getEntry()) != 0
-                      && (object == null
-                          || (!matchesEntry(object, slot)
-                              && wasWrittenWithoutFile(view, name, object)));
+                      && (object == null || wasWrittenWithoutFile(view, name, object));
                 }))
         .thenApply(Map::keySet);
   }

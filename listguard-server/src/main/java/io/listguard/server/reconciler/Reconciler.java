@@ -147,7 +147,8 @@ public final class Reconciler implements AutoCloseable {
             new HiddenObjectFinder(namespace, rowFinder, probe),
             probe.sightings(),
             monitor);
-    directChanges = new DirectChanges(config, index, rowKeys, recorder, probe, monitor, filter);
+    directChanges =
+        new DirectChanges(config, index, rowKeys, recorder, probe, clock, monitor, filter);
     directoryLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES);
     explainer = new Explainer(scheduler, config, index, rowFinder, probe);
     pageChecker =

@@ -490,4 +490,55 @@ class FallbackCopyTest {
     assertThat(bucket.awaitRequest(store -> store.headObject("output")).metadata().userMetadata())
         .doesNotContainKey("job");
   }
+
+  private void renameAwayAndBack(String path, Runnable meanwhile) {
+    renamePath(path, "/output");
+    meanwhile.run();
+    renamePath("/output", path);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkOfAnEarlierReturnTrustsNoStaleListing(boolean overwritten) {
+    importRoot();
+    setLag(LAG);
+    renameAwayAndBack("/staging/day/part", () -> {});
+    world.runFor(LAG.dividedBy(2));
+    renameAwayAndBack("/staging", () -> changeOldKey(overwritten));
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readFile(world.await(client.openAsync("/staging/day/part")))).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/staging, /done/day/part", "/staging/day/part, /done"})
+  void overwriteThatTheEntryMissesSurvivesARollbackAndARename(String path, String finalPath) {
+    importRoot();
+    bucket.putObject("staging/day/part", "second job");
+    world.runFor(LAG.multipliedBy(2));
+    renameAwayAndBack(path, () -> bucket.deleteObject("staging/day/part"));
+    world.runFor(Duration.ofSeconds(2));
+    renamePath(path, "/done");
+
+    assertConvergesTo(Map.of(finalPath.substring(1), "second job"));
+  }
+
+  @Test
+  void returnedFileIsReadBeforeItsRestore() {
+    renameAwayAndBack("/staging/day/part", () -> changeOldKey(/* overwritten= */ true));
+    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+    CompletableFuture<Integer> read = file.read(0, ByteBuffer.allocate(100));
+    world.runFor(LAG.dividedBy(2));
+
+    assertThat(read).isCompletedWithValue("first".length());
+  }
+
+  @Test
+  void returnedFileTakesNoAttributeOfAWriteOfItsBytesInBetween() {
+    renameAwayAndBack("/staging/day/part", this::rewriteWithMetadata);
+    world.runFor(LAG.multipliedBy(16));
+    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+
+    assertThat(world.await(file.readMetadata()).userMetadata()).isEmpty();
+  }
 }

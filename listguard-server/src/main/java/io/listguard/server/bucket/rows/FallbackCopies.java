@@ -109,6 +109,7 @@ public record FallbackCopies(RowFinder rows) {
    */
   public static Optional<FallbackCopy> selectForFile(
       List<FallbackCopy> copies, Entry file, long renameSecond, KeyAbsence absence) {
+    long firstRenameSecond = absence.startSecond() == 0 ? renameSecond : absence.startSecond();
     Predicate<FallbackCopy> matchesEntry =
         copy -> copy.getSourceEtag().equals(StoreView.getObjectEtag(file.getFile()));
     return copies.stream()
@@ -117,7 +118,7 @@ public record FallbackCopies(RowFinder rows) {
             matchesEntry.or(
                 copy ->
                     copy.getSourceEpochSecond() >= StoreView.getObjectSecond(file)
-                        && copy.getCutoffEpochSecond() >= renameSecond
+                        && copy.getCutoffEpochSecond() >= firstRenameSecond
                         && !absence.contains(copy.getSourceEpochSecond())))
         .max(
             Comparator.comparingLong(FallbackCopy::getSourceEpochSecond)
