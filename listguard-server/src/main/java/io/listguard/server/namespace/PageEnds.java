@@ -44,6 +44,10 @@ public record PageEnds(Index index) {
         .takeTimestamp()
         .thenCompose(
             timestamp -> {
+              if (end.getSnapshotTimestamp() <= 0 || end.getSnapshotTimestamp() > timestamp) {
+                throw new RequestException(
+                    ErrorCode.INVALID_ARGUMENT, "snapshot_timestamp " + end.getSnapshotTimestamp() + " has not been issued");
+              }
               Transaction transaction = index.beginTransaction();
               transaction.putRowIfAbsent(
                   getPartition(end),

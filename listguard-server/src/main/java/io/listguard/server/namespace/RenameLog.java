@@ -1,5 +1,6 @@
 package io.listguard.server.namespace;
 
+import io.listguard.protocol.NamespacePath;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -29,6 +30,9 @@ import java.util.stream.LongStream;
 record RenameLog(Index index) {
   private static final int MAX_LOGGED_KEYS = 16;
   private static final int MAX_PERIODS_PER_READ = 16;
+
+  /** Each ancestor of a last key is a query. Every key that the store accepts is within this. */
+  private static final long MAX_LENGTH_TIMES_DEPTH = NamespacePath.MAX_KEY_BYTES * NamespacePath.MAX_KEY_BYTES / 2;
 
   /** A side of a page end. */
   enum Side {
@@ -76,6 +80,11 @@ record RenameLog(Index index) {
           "The page that ended at '"
               + end.getLastKey()
               + "' is older than the log of renames; list again");
+    }
+    if ((long) end.getLastKey().length() * getDepth(end.getLastKey()) > MAX_LENGTH_TIMES_DEPTH) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "The last key is too long to be checked for renames; list again with NextMarker or a continuation token");
     }
     List<Long> periods =
         LongStream.rangeClosed(RenameRows.getPeriod(since), RenameRows.getPeriod(timestamp))

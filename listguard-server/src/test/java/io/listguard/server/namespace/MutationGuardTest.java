@@ -235,6 +235,14 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
+  void pageEndThatNeedsAnUnboundedCheckIsRefused() {
+    PageEnd deep = recordPageEnd("", "a/".repeat(1000));
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(deep));
+    PageEnd unissued = deep.toBuilder().setSnapshotTimestamp(Long.MIN_VALUE).build();
+    assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(new PageEnds(index).recordEnd(unissued)));
+  }
+
+  @Test
   void listingThatStartsAgainPassesAnOldPageEnd() {
     recordPageEnd("", "a/b/file");
     renamePath("/a", "/output");
