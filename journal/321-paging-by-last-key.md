@@ -24,6 +24,8 @@ A file that is outside the prefix at one page's snapshot, and returns before the
 **Tests.** `GatewayListingIT.fileThatLeavesThePrefixAndReturnsAfterLaterPagesIsNotListedTwice`, and in `MutationGuardTest` `renameAcrossAnOldPageEndIsDetected`, `pageEndIsProtectedForHoursAndThenExpires`
 and `renameOfTheLastListedFileOutOfThePrefixCrossesNoPageEnd`, failed without the fix. So did a version of `manyRenamesElsewhereCrossNoPageEnd` with 50,600 renames. That is too slow for the build, so the test writes their rows directly.
 
+An independent tester (a model) found that a gateway of 7cc3334 refused a token with the new flag in a third field (review-f 3). The flag is now inside the index's token. The first test above checks the token's form, and failed without that.
+
 The new check at first had no bound on a key's depth or a snapshot's age. `pageEndThatNeedsAnUnboundedCheckIsRefused` failed without one.
 
 **Cost.** Two rows for each rename for 6 hours, at most 32 for a batch, and one for each distinct page end for 6 to 12 hours; not timed.

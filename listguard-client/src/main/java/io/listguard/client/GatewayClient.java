@@ -82,12 +82,7 @@ public final class GatewayClient {
    */
   public CompletableFuture<Void> recordPageEnd(
       String prefix, String lastKey, String continuationToken, boolean listedKeyRenamed) {
-    ListContinuation token;
-    try {
-      token = ListContinuation.parseFrom(Base64.getUrlDecoder().decode(continuationToken));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("continuationToken is malformed", e);
-    }
+    ListContinuation token = parseToken(continuationToken);
     var end =
         PageEnd.newBuilder()
             .setPrefix(prefix)
@@ -105,6 +100,25 @@ public final class GatewayClient {
     var end = PageEnd.newBuilder().setPrefix(prefix).setLastKey(lastKey);
     return sendRequest(GatewayRequest.newBuilder().setCheckPageEnd(end))
         .thenApply(GatewayResponse::getListedKeyRenamed);
+  }
+
+  /** Returns an equivalent token that also carries the result of {@link #checkPageEnd}. */
+  public static String withListedKeyRenamed(String continuationToken, boolean renamed) {
+    ListContinuation token =
+        parseToken(continuationToken).toBuilder().setListedKeyRenamed(renamed).build();
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+  }
+
+  public static boolean isListedKeyRenamed(String continuationToken) {
+    return parseToken(continuationToken).getListedKeyRenamed();
+  }
+
+  private static ListContinuation parseToken(String continuationToken) {
+    try {
+      return ListContinuation.parseFrom(Base64.getUrlDecoder().decode(continuationToken));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("continuationToken is malformed", e);
+    }
   }
 
   /** Returns when {@code path} or one of its ancestors was last renamed, or the epoch. */

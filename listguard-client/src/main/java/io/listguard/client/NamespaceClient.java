@@ -169,6 +169,14 @@ final class NamespaceClient {
         : resolveDirectory(path, /* createMissing= */ true);
   }
 
+  /** Applies {@code mutation} as soon as the missing directories of {@code parent} are created. */
+  CompletableFuture<Response> applyUnder(NamespacePath parent, Mutation mutation) {
+    return awaitReturnDelays(
+        Stream.of(parent),
+        resolve(parent, /* createMissing= */ true, sender.createDeadline())
+            .thenCompose(unused -> apply(mutation, /* createParents= */ false)));
+  }
+
   /** Applies {@code mutation} in the directories that its paths lead to during the call. */
   CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
     CompletableFuture<Response> applied =

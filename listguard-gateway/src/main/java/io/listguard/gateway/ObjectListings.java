@@ -49,10 +49,7 @@ final class ObjectListings {
   private int pageSize;
   private boolean truncated;
 
-  /**
-   * The result of {@link GatewayClient#checkPageEnd}. If it is true, the S3 token has a third
-   * field.
-   */
+  /** The result of {@link GatewayClient#checkPageEnd}, which the token passes on. */
   private boolean listedKeyRenamed;
 
   private ObjectListings(ListGuardClient client, ListRequest request) {
@@ -61,10 +58,10 @@ final class ObjectListings {
     directoryKey = request.prefix().substring(0, request.prefix().lastIndexOf('/') + 1);
     pageSize = request.maxKeys();
     if (request.continuationToken() != null) {
-      String[] fields = request.continuationToken().split("\\.", 3);
+      String[] fields = request.continuationToken().split("\\.", 2);
       Preconditions.checkArgument(!fields[0].isEmpty(), "continuation-token is malformed");
       indexToken = fields[0];
-      listedKeyRenamed = fields.length > 2;
+      listedKeyRenamed = GatewayClient.isListedKeyRenamed(indexToken);
       if (fields.length > 1) {
         lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);
       }
@@ -223,9 +220,8 @@ final class ObjectListings {
     return new ListPage(
         objects,
         commonPrefixes,
-        indexToken
+        GatewayClient.withListedKeyRenamed(Objects.requireNonNull(indexToken), listedKeyRenamed)
             + "."
-            + Base64.getUrlEncoder().withoutPadding().encodeToString(position)
-            + (listedKeyRenamed ? ".r" : ""));
+            + Base64.getUrlEncoder().withoutPadding().encodeToString(position));
   }
 }

@@ -94,11 +94,9 @@ final class ObjectRename {
           .applyAsync(batch.deleteIfMatch(destination.toString(), expectedEtag))
           .thenApply(unused -> false);
     }
-    CompletableFuture<Void> parentCreation =
-        attemptCount == 1
-            ? CompletableFuture.completedFuture(null)
-            : guarded.createDirectoriesAsync(destination.getParent().toString());
     return GatewayErrors.isNotFound(
-        parentCreation.thenCompose(unused -> guarded.applyAsync(batch)));
+        attemptCount == 1
+            ? guarded.applyAsync(batch)
+            : guarded.createDirectoriesAndApplyAsync(destination.getParent().toString(), batch));
   }
 }

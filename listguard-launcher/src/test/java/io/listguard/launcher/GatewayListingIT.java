@@ -227,6 +227,9 @@ class GatewayListingIT {
     Page first = readPage(new Query(Paging.LAST_KEY, "returned/in/", "", "", 2, true), null);
     renameKey("returned/in/a", "returned/out");
     Page second = readPage(byMarker, first.next());
+    assertThat(second.next())
+        .as("a token that earlier gateways can parse")
+        .matches(".*//snapshot-[\\w-]+\\.[\\w-]*");
     Page third = readPage(byKey, second.next());
     Page fourth = readPage(byKey, third.next());
     renameKey("returned/out", "returned/in/z");

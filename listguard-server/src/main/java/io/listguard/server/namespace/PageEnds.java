@@ -46,7 +46,8 @@ public record PageEnds(Index index) {
             timestamp -> {
               if (end.getSnapshotTimestamp() <= 0 || end.getSnapshotTimestamp() > timestamp) {
                 throw new RequestException(
-                    ErrorCode.INVALID_ARGUMENT, "snapshot_timestamp " + end.getSnapshotTimestamp() + " has not been issued");
+                    ErrorCode.INVALID_ARGUMENT,
+                    "snapshot_timestamp " + end.getSnapshotTimestamp() + " has not been issued");
               }
               Transaction transaction = index.beginTransaction();
               transaction.putRowIfAbsent(

@@ -1,6 +1,5 @@
 package io.listguard.server.namespace;
 
-import io.listguard.protocol.NamespacePath;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.PageEnd;
@@ -32,7 +32,8 @@ record RenameLog(Index index) {
   private static final int MAX_PERIODS_PER_READ = 16;
 
   /** Each ancestor of a last key is a query. Every key that the store accepts is within this. */
-  private static final long MAX_LENGTH_TIMES_DEPTH = NamespacePath.MAX_KEY_BYTES * NamespacePath.MAX_KEY_BYTES / 2;
+  private static final long MAX_LENGTH_TIMES_DEPTH =
+      NamespacePath.MAX_KEY_BYTES * NamespacePath.MAX_KEY_BYTES / 2;
 
   /** A side of a page end. */
   enum Side {

@@ -239,7 +239,8 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     PageEnd deep = recordPageEnd("", "a/".repeat(1000));
     assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(deep));
     PageEnd unissued = deep.toBuilder().setSnapshotTimestamp(Long.MIN_VALUE).build();
-    assertRefused(ErrorCode.INVALID_ARGUMENT, () -> world.await(new PageEnds(index).recordEnd(unissued)));
+    assertRefused(
+        ErrorCode.INVALID_ARGUMENT, () -> world.await(new PageEnds(index).recordEnd(unissued)));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.listguard.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
@@ -272,6 +273,22 @@ class AdjacentDirectWriteTest {
     world.await(client.renameAsync("/tables/output", "/tables/archive/day"));
     world.await(client.deleteObjectAsync("/tables/archive/day/direct"));
     world.await(client.renameAsync("/tables/archive/day", "/tables/output"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
+  }
+
+  @Test
+  void renameIntoANewDirectoryPrecedesItsReturnDelay() {
+    world.await(client.createDirectoriesAsync("/job/attempt"));
+    CompletableFuture<Void> renamed =
+        client.createDirectoriesAndApplyAsync(
+            "/output", new Batch().rename("/job/attempt", "/output/day", /* overwrite= */ false));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(world.await(client.listAsync("/output", ListOptions.RECURSIVE)))
+        .map(ListingEntry::toKey)
+        .containsExactly("day/");
+    world.await(renamed);
+    bucket.putObject("output/late", "second job");
 
     assertThat(listFilesWhenIdle()).containsExactly("staging/first");
   }
