@@ -9,6 +9,9 @@ Before [entry 584](584-get-through-a-link-to-a-descriptor.md), `get F /dev/stdou
 
 **Fix.** `bin/listguard` passes their numbers, and both commands refuse any other. It also opens a closed standard output or error for reading, so that a write fails.
 
-**Test.** `CommandLineIT.aDescriptorThatTheJvmHasOpenedIsRefused` failed without the fix.
+Another tester then found two remainders (review-e 2 and 3). `put` did not check the links in a tree, and now checks every file. And `get` opened a descriptor other than 1 again,
+so the shell's next write overwrote the download. It now writes to the inherited descriptor, which needs `--add-opens`.
 
-**Cost.** None that was measured.
+**Tests.** `CommandLineIT.aDescriptorThatTheJvmHasOpenedIsRefused` and `aDownloadThroughALinkToADescriptorKeepsTheOpenFile` failed without the fixes.
+
+**Cost.** `put` resolves the directory of each file. Not measured.

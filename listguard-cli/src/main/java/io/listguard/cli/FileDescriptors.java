@@ -1,7 +1,11 @@
 package io.listguard.cli;
 
 import com.google.common.base.Splitter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.Constructor;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,11 +43,31 @@ final class FileDescriptors {
   }
 
   private static boolean isOpenedByJvm(Path descriptor) throws IOException {
-    String inherited = System.getProperty(INHERITED_PROPERTY);
-    return inherited != null
-        && descriptor.startsWith(Path.of("/dev/fd").toRealPath().resolveSibling(""))
-        && !Splitter.on(',')
-            .splitToList(inherited)
+    return belongsToLaunchedJvm(descriptor) && !isInherited(descriptor);
+  }
+
+  private static boolean belongsToLaunchedJvm(Path descriptor) throws IOException {
+    return System.getProperty(INHERITED_PROPERTY) != null
+        && descriptor.startsWith(Path.of("/dev/fd").toRealPath().resolveSibling(""));
+  }
+
+  static boolean isInherited(Path descriptor) throws IOException {
+    return belongsToLaunchedJvm(descriptor)
+        && Splitter.on(',')
+            .splitToList(System.getProperty(INHERITED_PROPERTY, ""))
             .contains(String.valueOf(descriptor.getFileName()));
+  }
+
+  /** Returns an unbuffered stream that shares the offset of the inherited {@code descriptor}. */
+  static OutputStream openInherited(Path descriptor) throws IOException {
+    try {
+      Constructor<FileDescriptor> constructor =
+          FileDescriptor.class.getDeclaredConstructor(int.class);
+      constructor.setAccessible(true);
+      return new FileOutputStream(
+          constructor.newInstance(Integer.parseInt(String.valueOf(descriptor.getFileName()))));
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Cannot write to " + descriptor, e);
+    }
   }
 }

@@ -92,6 +92,12 @@ final class GetCommand extends ClientCommand {
         }
         return;
       }
+      if (Files.isRegularFile(local) && FileDescriptors.isInherited(descriptor.get())) {
+        try (InputStream input = client.open(path.toString())) {
+          Transfers.copyBytes(input, FileDescriptors.openInherited(descriptor.get()), progress);
+        }
+        return;
+      }
     }
     if (exists && (descriptor.isPresent() || !Files.isRegularFile(local))) {
       copyFile(client, path, local, progress, /* permissions= */ null);

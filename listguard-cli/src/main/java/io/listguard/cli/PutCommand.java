@@ -59,7 +59,6 @@ final class PutCommand extends ClientCommand {
           client,
           local,
           destination.endsWith("/") ? target.resolve(String.valueOf(local.getFileName())) : target);
-      var unused = FileDescriptors.findDescriptor(local);
     }
     transfers.runAll();
   }
@@ -83,8 +82,10 @@ final class PutCommand extends ClientCommand {
   }
 
   private void addFile(ListGuardClient client, Path local, NamespacePath path) throws IOException {
+    long byteCount = Files.size(local);
+    var unused = FileDescriptors.findDescriptor(local);
     transfers.add(
-        Files.size(local),
+        byteCount,
         progress -> {
           try (InputStream input = Files.newInputStream(local)) {
             uploadStream(client, input, path, progress);

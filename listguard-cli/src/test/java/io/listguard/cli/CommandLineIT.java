@@ -292,9 +292,10 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
                 echo row | listguard put - /described
                 ln -s /dev/stdout output-link
                 { echo header; listguard get /described output-link; echo end; } > described
-                cat described
+                { listguard get /described /dev/fd/3; echo end >&3; } 3> third
+                cat described third
                 """))
-        .isEqualTo("header\nrow\nend\n");
+        .isEqualTo("header\nrow\nend\nrow\nend\n");
     assertFailure("listguard get /described /dev/fd/7 7< described", 1, "not open for writing");
   }
 
@@ -303,6 +304,10 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
     // The log is the JVM's first file, so the download can reach no file of the JDK.
     assertFailure(
         "echo x | listguard put - /unopened; LISTGUARD_JAVA_OPTIONS=-Xlog:gc:file=gc.log listguard get /unopened /dev/fd/3 3>&-",
+        1,
+        "The descriptor is not open");
+    assertFailure(
+        "mkdir unopened; ln -s /dev/fd/3 unopened/link; listguard put unopened /unopened-tree 3>&-",
         1,
         "The descriptor is not open");
     assertFailure("listguard put -f /dev/fd/3 /unopened 3>&-", 1, "The descriptor is not open");
