@@ -11,7 +11,7 @@ ID: K2. Found by: the journal (entries 180 and 366).
   which precede the committer. A refused delete does not keep the entry in a Hive metastore.
 - **Mistake.** The first version looked for `validateTableLocation` among adjacent stack frames, and `Option.getOrElse` lay between them. Every overwrite then failed, without a loss.
 - **Regression.** An independent tester (a model) lost half of a successful job's rows (review-d 5): the late drop deleted an old partition whose custom location was inside the new directory.
-  The drop now deletes nothing there (`custom_location_rewritten`).
+  The drop now deletes nothing there (`custom_location_rewritten`, which failed with the check of partitions reverted).
 - **Test.** `ConcurrentSparkJobsIT` (`failed_table_overwrite`, `dynamic_table_overwrite`, `old_table_overwrite`), on Spark 3.5.10 and 4.3.0.
   One run of PySpark 3.5.5 with an embedded Hive metastore kept the table after a killed driver and after a failure in a session's first call. It also replaced tables by ones of another schema, format and location.
   No remote metastore was run.
@@ -27,6 +27,9 @@ ID: K2. Found by: the journal (entries 180 and 366).
 
   Two ways to find the saving session were rejected from Spark's source: the context cleaner knows only sessions with a query listener, and a proxy of Hive's client would wrap its checked exceptions.
   `HiveCatalogJobs` runs the first three and the purge on an embedded metastore, where a listener acts as the other driver. `nested_table` and `custom_location` cover the rest.
+  Without the fixes, `two_drivers`, `new_columns`, `hive_format`, `purged` and `nested_table` each lost their table. `custom_location` was not run against the earlier drop.
+  The check of the entry is skipped where Spark drops first, because a token that may write only the table's directory cannot create another table.
   The cost is up to two more metastore changes for each overwrite, and on Spark 3.5 a replacement of the getter of the active session's settings.
 - **What remains.** Spark still drops first in the cases that docs/using/spark.md lists. A committer that is not atomic would mix the old files with the new ones, and Hive's command creates its entry before it writes.
-  A refusal would break programs that the manual of 7cc3334 describes. `ConcurrentSparkJobsIT.failedSaveAsTableOfAnotherCommitterKeepsTheOldTable` and `failedSaveAsTableInHiveFormatKeepsTheOldTable` are expected to fail.
+  A refusal would break programs that the manual of 7cc3334 describes. Entry 543 has the attempt for other committers.
+  Nothing was built for Hive format: its insert reads the shared catalog instead of the wrapper, and its command makes no catalog call that marks its success. `ConcurrentSparkJobsIT.failedSaveAsTableOfAnotherCommitterKeepsTheOldTable` and `failedSaveAsTableInHiveFormatKeepsTheOldTable` are expected to fail.

@@ -2,9 +2,9 @@
 
 ID: clients-c 1 and 2. Found by: two independent testers (models), the first from reading.
 
-- **Symptom.** The insert succeeded and created the table's old directory again. The same happened after `SET LOCATION`, and an insert beside a `saveAsTable` overwrite in another format made the table unreadable.
+- **Symptom.** The insert succeeded and created the table's old directory again. The same happened after `SET LOCATION`, and an insert beside a `saveAsTable` overwrite in another format added a wrong row or made the table unreadable.
 - **Cause.** The atomic committer stages beside the output, so a drop or rename does not take its files away, and the commit checked only partitions.
 - **Fix.** After it has planned its batch, the commit compares the table's entry with the one that the query resolved: location, format, buckets, partition columns and leading data columns.
   A drop or rename that follows this check either makes the batch conflict, or takes the published files along.
-- **Test.** `ConcurrentSparkJobsIT` (`dropped_table`, `renamed_table`, `moved_table`, `reformatted_table`). `recreated_table` and `added_column` must still succeed.
+- **Test.** `ConcurrentSparkJobsIT` (`dropped_table`, `renamed_table`, `moved_table`, `reformatted_table`). All four inserts succeeded without the fix. `recreated_table` and `added_column` must still succeed.
 - **Cost.** Two more catalog calls for each insert. A session that caches an outdated definition must run `REFRESH TABLE`. Tables that only a catalog plugin has are not checked.

@@ -12,7 +12,6 @@ import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,7 +32,7 @@ import org.junit.jupiter.api.Test;
 
 class AtomicCommitterIT {
   private final ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
-  private final String parent = "/" + UUID.randomUUID();
+  private final String parent = SharedCluster.createUniquePath();
   private final Path table = new Path(SharedCluster.getUri() + parent + "/table");
   private final Configuration configuration = SharedCluster.createConfiguration();
   private Attempt driver;

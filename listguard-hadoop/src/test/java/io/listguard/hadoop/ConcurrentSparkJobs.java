@@ -264,7 +264,7 @@ public final class ConcurrentSparkJobs {
     SparkSession session = spark.newSession();
     session.conf().set("spark.sql.optimizer.plannedWrite.enabled", "false");
     runPair(
-        () -> session.sql(select("slow", "0")).distinct().write().insertInto(table),
+        () -> session.sql(select("slow", "0")).repartition(2).write().insertInto(table),
         () -> insert("OVERWRITE %s", "fast", "1"));
   }
 

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
@@ -23,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** A job without committer settings commits atomically, and an explicit choice is kept. */
 class DefaultCommitterIT {
-  private final String parent = "/" + UUID.randomUUID();
+  private final String parent = SharedCluster.createUniquePath();
 
   /** PySpark does not find the service file of a jar in {@code --jars}. */
   @Test

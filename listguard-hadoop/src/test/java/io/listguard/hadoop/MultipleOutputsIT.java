@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -27,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each output of one job receives its own files. */
 class MultipleOutputsIT {
-  private final String parent = "/" + UUID.randomUUID();
+  private final String parent = SharedCluster.createUniquePath();
 
   /** Bypasses the committer factory, as Parquet's format does. */
   static final class StockOutputFormat extends TextOutputFormat<String, String> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.util.UUID;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A MapReduce job that runs twice publishes the files of one run. */
 class RepeatedJobIT {
-  private final String parent = "/" + UUID.randomUUID();
+  private final String parent = SharedCluster.createUniquePath();
   private final String table = parent + "/table";
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -33,6 +34,16 @@ final class SharedCluster {
 
   static URI getUri() {
     return URI.create(CLUSTER.getEnvironment().get("LISTGUARD_URI"));
+  }
+
+  /** Returns an absent path. Its parent is not the merged root, where a change takes 3 s. */
+  static String createUniquePath() {
+    try {
+      getFileSystem().getClient().createDirectories("/tests");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return "/tests/" + UUID.randomUUID();
   }
 
   static Configuration createConfiguration() {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.UUID;
 
 /**
  * Runs the Spark programs of several test classes in one JVM for each Spark version, because a JVM
@@ -57,7 +56,7 @@ public final class SparkPrograms {
           List.of(
               "-XX:TieredStopAtLevel=1",
               SparkPrograms.class.getName(),
-              SharedCluster.getUri() + "/" + UUID.randomUUID()));
+              SharedCluster.getUri() + SharedCluster.createUniquePath()));
       OUTPUT_BY_VERSION.put(
           version, Programs.runSpark(classPath.toString(), arguments.toArray(String[]::new)));
     }

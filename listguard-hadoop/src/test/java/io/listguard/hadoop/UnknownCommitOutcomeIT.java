@@ -13,7 +13,6 @@ import io.listguard.protocol.wire.Request;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job commit reports success exactly if it published, whatever happens to its requests. */
 class UnknownCommitOutcomeIT {
-  private final String table = "/" + UUID.randomUUID() + "/table";
+  private final String table = SharedCluster.createUniquePath() + "/table";
   private final Queue<Supplier<CompletableFuture<?>>> delayedRequests =
       new ConcurrentLinkedQueue<>();
 

@@ -123,11 +123,11 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     if (command != null) {
       boolean isDropSkipped = skippedDrops.remove(List.of(database, name));
       ReplacedTable old = findGuardedTable(database, name).orElse(null);
-      if (old != null && command instanceof CreateDataSourceTableAsSelectCommand creation) {
+      if (old != null
+          && command instanceof CreateDataSourceTableAsSelectCommand creation
+          && canKeepTable(old, creation)) {
         checkNewEntry(old.entry(), creation);
-        if (canKeepTable(old, creation)) {
-          return false;
-        }
+        return false;
       }
       if (old != null && isDropSkipped) {
         super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);
