@@ -17,6 +17,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
 import scala.Option;
 import scala.collection.immutable.Map$;
 
@@ -260,6 +261,18 @@ public final class ConcurrentSparkJobs {
     runPair(() -> insert("OVERWRITE %s", "slow", "1"), () -> insert("INTO %s", "fast", "1,2"));
     System.out.println(table + " " + spark.sql("SHOW PARTITIONS " + table).collectAsList());
 
+    createTable("changed_options");
+    runPair(
+        () -> insert("INTO %s", "slow", "0"),
+        () -> spark.sql("ALTER TABLE " + table + " SET SERDEPROPERTIES ('header' = 'true')"));
+
+    createTable("relocated_partition");
+    runPair(
+        () -> insert("INTO %s", "slow", "1"),
+        () ->
+            spark.sql(
+                "ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_2'".formatted(table, getPath())));
+
     createTable("dropped_during_shuffle");
     SparkSession session = spark.newSession();
     session.conf().set("spark.sql.optimizer.plannedWrite.enabled", "false");
@@ -285,6 +298,19 @@ public final class ConcurrentSparkJobs {
   }
 
   private void runKnownIssues() {
+    createTable("insert_before_new_entry");
+    var insert = new FutureTask<>(() -> spark.newSession().sql("INSERT INTO " + table + " VALUES ('late', 0)"));
+    spark
+        .sharedState()
+        .externalCatalog()
+        .addListener(
+            event -> {
+              if (event.equals(new DropTablePreEvent("default", "insert_before_new_entry"))) {
+                CompletableFuture.runAsync(insert, task -> new Thread(task).start()).join();
+              }
+            });
+    runAlone(() -> createWriter("new", "1", "overwrite").format("json").saveAsTable(table));
+
     table = "ignore_beside_killed_job";
     runPair(
         () -> save("slow", "1", "ignore"),

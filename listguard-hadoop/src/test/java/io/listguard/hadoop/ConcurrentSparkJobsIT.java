@@ -60,6 +60,13 @@ class ConcurrentSparkJobsIT {
   }
 
   @Test
+  @Tag("external-clients")
+  @KnownIssue(id = "review-h 3", failure = "insert_before_new_entry succeeded new/1 null/0")
+  void insertBetweenTheFilesAndTheEntryOfAnOverwriteAddsNoFileOfTheOldFormat() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("insert_before_new_entry succeeded new/1");
+  }
+
+  @Test
   @Tag("spark")
   void jobsAreSerializableOnSpark4() throws Exception {
     checkOutcomes(SparkPrograms.getSpark4Output("ConcurrentSparkJobs"));
@@ -69,9 +76,9 @@ class ConcurrentSparkJobsIT {
     return SparkPrograms.getSpark3Output("ConcurrentSparkJobs");
   }
 
-  /** The last three outcomes have their own tests. */
+  /** The last four outcomes have their own tests. */
   private static void checkOutcomes(List<String> outcomes) {
-    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 3)) + "\n")
+    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 4)) + "\n")
         .isEqualTo(
             """
             new_path_overwrite succeeded slow/1 slow/2
@@ -125,6 +132,8 @@ class ConcurrentSparkJobsIT {
             added_column succeeded old/null/0 slow/null/1
             added_partition succeeded slow/1
             added_partition [[day=1]]
+            changed_options failed old/0
+            relocated_partition failed old/0
             dropped_during_shuffle failed fast/1
             """);
   }

@@ -268,6 +268,17 @@ public final class SparkSqlCommitter extends AtomicCommitter {
           "The table %s was created while this job ran, so the job published nothing"
               .formatted(tableCreation.table().identifier()));
     }
+    for (WriteCommand candidate : commands) {
+      for (Path path : candidate.listRelocatedPartitionPaths()) {
+        if (client.exists(
+            getStagedOutputPath()
+                + createPartition(path, /* isCatalogEntry= */ true).relativePath())) {
+          throw new IOException(
+              "The partition %s got another location while this job ran, so the job published nothing. Run it again."
+                  .formatted(path));
+        }
+      }
+    }
     // Spark adds to the catalog only the partitions that were not there when the job started.
     Set<Partition> dropped = Sets.difference(initialPartitions, partitions);
     for (Partition partition : dropped) {

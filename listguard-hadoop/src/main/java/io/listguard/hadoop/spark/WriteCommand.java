@@ -155,6 +155,9 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
     List<String> columns = listColumns(resolved.dataSchema());
     return !current.storage().locationUri().equals(resolved.storage().locationUri())
         || !getFormat(current).equalsIgnoreCase(getFormat(resolved))
+        || !current.storage().serde().equals(resolved.storage().serde())
+        || !current.storage().inputFormat().equals(resolved.storage().inputFormat())
+        || !current.storage().properties().equals(resolved.storage().properties())
         || !current.bucketSpec().equals(resolved.bucketSpec())
         || !listColumns(current.partitionSchema()).equals(listColumns(resolved.partitionSchema()))
         // A column that is added meanwhile is null in the new files.
@@ -201,6 +204,20 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
         .anyMatch(
             partition ->
                 !new Path(partition.location()).equals(getPartitionPath(partition.spec())));
+  }
+
+  /** Returns the default paths of the partitions whose catalog entries name another directory. */
+  List<Path> listRelocatedPartitionPaths() {
+    return listCatalogPartitions().stream()
+        .filter(
+            partition ->
+                !AtomicCommitProtocol.isListGuardPath(partition.location().toString())
+                    || !new Path(partition.location())
+                        .toUri()
+                        .getPath()
+                        .equals(getPartitionPath(partition.spec()).toUri().getPath()))
+        .map(partition -> getPartitionPath(partition.spec()))
+        .toList();
   }
 
   /** Returns the default paths of the catalog partitions that {@code commands} may change. */

@@ -10,12 +10,14 @@ import io.listguard.client.Upload;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.testing.TestBucket;
+import io.listguard.objectstore.ObjectMetadata;
+import org.junit.jupiter.api.Test;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A reader opens a multipart file at its staging key, and reads only after that key is deleted. */
+/** A reader opens a multipart file before its copy, and reads only after its source is deleted. */
 class IdleReaderTest {
   private static final Duration LAG = Duration.ofSeconds(8);
   private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
@@ -46,8 +48,26 @@ class IdleReaderTest {
     }
     world.runFor(LAG.dividedBy(4));
 
+    assertThat(readFirstByte(file)).isEqualTo((byte) 1);
+  }
+
+  @Test
+  void fileThatWasOpenedAtItsOldKeyHasItsGracePeriod() {
+    bucket.putObjectInParts("merged/old", "a", ObjectMetadata.EMPTY);
+    world.runFor(LAG.multipliedBy(3));
+    world.await(client.renameAsync("/merged/old", "/merged/new"));
+    OpenFile file = world.await(client.openAsync("/merged/new"));
+    world.runFor(LAG.multipliedBy(20));
+
+    world.await(client.deleteAsync("/merged/new", DeleteMode.FILE));
+    world.runFor(LAG.dividedBy(4));
+
+    assertThat(readFirstByte(file)).isEqualTo((byte) 'a');
+  }
+
+  private byte readFirstByte(OpenFile file) {
     ByteBuffer buffer = ByteBuffer.allocate(1);
     world.await(file.read(0, buffer));
-    assertThat(buffer.array()).containsExactly(1);
+    return buffer.get(0);
   }
 }
