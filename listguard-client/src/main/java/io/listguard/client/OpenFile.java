@@ -106,7 +106,8 @@ public final class OpenFile {
   private CompletableFuture<Void> preferFallback(FileEntry file) {
     return isStaged(file) || file.getObjectKey().equals(path.toKey())
         ? completedFuture(null)
-        : findFallback(file).thenAccept(found -> found.ifPresent(copy -> location = copy));
+        : findFallback(file, /* ofCopy= */ false)
+            .thenAccept(found -> found.ifPresent(copy -> location = copy));
   }
 
   /**
@@ -167,7 +168,15 @@ public final class OpenFile {
   private <T> CompletableFuture<T> accessFallback(
       BiFunction<String, String, CompletableFuture<T>> request) {
     FileEntry last = location;
-    return findFallback(last)
+    boolean isAtOldKey = !isStaged(last) && !isAtPath(last);
+    return (isAtOldKey
+            ? findFallback(last, /* ofCopy= */ false)
+            : completedFuture(Optional.<FileEntry>empty()))
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(found)
+                    : findFallback(last, /* ofCopy= */ !isAtPath(last)))
         .thenCompose(
             found -> {
               FileEntry fallback = found.orElseThrow();
@@ -177,18 +186,18 @@ public final class OpenFile {
   }
 
   /**
-   * Returns {@code file} at the staging key of its fallback copy, if it has one. A staged file may
-   * instead have a copy with another ETag at its path's key.
+   * Returns {@code file} at the staging key of its fallback copy, if it has one. With {@code
+   * ofCopy}, looks for its copy at the path's key, whose ETag may differ, or that copy's fallback.
    */
-  private CompletableFuture<Optional<FileEntry>> findFallback(FileEntry file) {
+  private CompletableFuture<Optional<FileEntry>> findFallback(FileEntry file, boolean ofCopy) {
     return context
         .namespace()
         .findFallback(
             FallbackRequest.newBuilder()
                 .setPath(path.toString())
-                .setObjectKey(isStaged(file) ? path.toKey() : file.getObjectKey())
-                .setObjectEtag(getNaturalEtag(file))
-                .setFileEtag(isStaged(file) ? file.getEtag() : "")
+                .setObjectKey(ofCopy ? path.toKey() : file.getObjectKey())
+                .setObjectEtag(ofCopy ? file.getEtag() : getObjectEtag(file))
+                .setFileEtag(ofCopy ? file.getEtag() : "")
                 .build())
         .thenApply(
             found ->
@@ -204,12 +213,13 @@ public final class OpenFile {
     return file.getObjectKey().startsWith(NamespacePath.RESERVED_NAME + "/");
   }
 
-  /**
-   * Returns the ETag at the file's natural key. The index knows if a staged file's copy has
-   * another.
-   */
-  private static String getNaturalEtag(FileEntry file) {
-    return isStaged(file) ? file.getEtag() : getObjectEtag(file);
+  private boolean isAtPath(FileEntry file) {
+    return file.getObjectKey().equals(path.toKey());
+  }
+
+  /** Returns the ETag at the path's key. The index knows if a later copy there has another. */
+  private String getNaturalEtag(FileEntry file) {
+    return isAtPath(file) ? getObjectEtag(file) : file.getEtag();
   }
 
   private static String getObjectEtag(FileEntry file) {
@@ -268,7 +278,7 @@ public final class OpenFile {
         Futures.backOff(context.scheduler(), attempt, INITIAL_DELAY, MAX_DELAY);
     return isStaged(current)
         ? delay
-        : findFallback(current)
+        : findFallback(current, /* ofCopy= */ false)
             .thenAcceptBoth(delay, (fallback, unused) -> location = fallback.orElse(current));
   }
 }

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Hadoop operation of several requests appears to happen at one instant. */
 class ConcurrentChangeIT {
-  private final String parent = SharedCluster.createUniquePath();
+  private final String parent = "/" + UUID.randomUUID();
   private final ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
   private final ListGuardClient client = fileSystem.getClient();
 
@@ -84,7 +84,6 @@ class ConcurrentChangeIT {
 
   @Test
   void defaultBulkDeleteCoversAnObjectThatTheStoreDoesNotListYet() throws IOException {
-    String topLevelPath = "/" + UUID.randomUUID();
     Set<String> coveredPaths = ConcurrentHashMap.newKeySet();
     InterceptedFileSystem.interceptor =
         (request, send) -> {
@@ -94,12 +93,11 @@ class ConcurrentChangeIT {
 
     try (var deleter = new InterceptedFileSystem()) {
       deleter.initialize(SharedCluster.getUri(), SharedCluster.createConfiguration());
-      assertThat(
-              deleter.createBulkDelete(new Path("/")).bulkDelete(List.of(new Path(topLevelPath))))
+      assertThat(deleter.createBulkDelete(new Path("/")).bulkDelete(List.of(new Path(parent))))
           .isEmpty();
     }
 
-    assertThat(coveredPaths).contains(topLevelPath);
+    assertThat(coveredPaths).contains(parent);
   }
 
   @Test

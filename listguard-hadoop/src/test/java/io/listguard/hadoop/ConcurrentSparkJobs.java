@@ -271,7 +271,8 @@ public final class ConcurrentSparkJobs {
         () -> insert("INTO %s", "slow", "1"),
         () ->
             spark.sql(
-                "ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_2'".formatted(table, getPath())));
+                "ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_2'"
+                    .formatted(table, getPath())));
 
     createTable("dropped_during_shuffle");
     SparkSession session = spark.newSession();
@@ -299,7 +300,9 @@ public final class ConcurrentSparkJobs {
 
   private void runKnownIssues() {
     createTable("insert_before_new_entry");
-    var insert = new FutureTask<>(() -> spark.newSession().sql("INSERT INTO " + table + " VALUES ('late', 0)"));
+    var insert =
+        new FutureTask<>(
+            () -> spark.newSession().sql("INSERT INTO " + table + " VALUES ('late', 0)"));
     spark
         .sharedState()
         .externalCatalog()

@@ -9,11 +9,11 @@ import io.listguard.client.OpenFile;
 import io.listguard.client.Upload;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
-import io.listguard.server.testing.TestBucket;
 import io.listguard.objectstore.ObjectMetadata;
-import org.junit.jupiter.api.Test;
+import io.listguard.server.testing.TestBucket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,7 +42,8 @@ class IdleReaderTest {
     world.runFor(LAG.multipliedBy(12));
 
     switch (change) {
-      case "overwrite" -> world.await(client.putAsync(path, new byte[] {2}, CreateOptions.OVERWRITE));
+      case "overwrite" ->
+          world.await(client.putAsync(path, new byte[] {2}, CreateOptions.OVERWRITE));
       case "rename" -> world.await(client.renameAsync(path, "/renamed"));
       default -> world.await(client.deleteAsync(directory, DeleteMode.RECURSIVE));
     }
