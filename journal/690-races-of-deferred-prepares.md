@@ -19,3 +19,7 @@ A trace of the partition's batches showed a resolution for each of the nine rena
 | `read-term-end` | 58 | 20 | not checked |
 
 Each seed fails as `NOT_LINEARIZABLE`, and is among the 450 of the build. The three unit tests existed, so the build would have noticed those removals.
+
+**Still unnoticed.** At 9c75277, 1,200 seeds pass without `observation-refusal`, `claim-fresh-listing`, `import-two-checks`, `precise-clock`, `switch-once` or `rename-follows-overwrite`.
+At 7cc3334 each failed within 600 seeds. Later checks, such as the HEAD before each request, may cover for them; that was not examined.
+`observation-write`, `observation-write-expiry`, `import-unreferenced` and `claim-path` pass 600 seeds at 7cc3334 too.

@@ -11,10 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -22,6 +25,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 /** Every attribute is returned as it was written, by whichever writer. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class GatewayAttributesIT {
   private static final Map<String, String> CONTENT =
       Map.of(
@@ -46,14 +51,20 @@ class GatewayAttributesIT {
   private static S3Client s3;
   private static String bucket;
 
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws IOException {
-    fixture = GatewayFixture.start(directory);
+  /** A producer's KMS object is copied only with {@code reconciler.assume-no-kms-context}. */
+  @Parameter boolean producerUsesKms;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(boolean producerUsesKms, @TempDir Path directory) throws IOException {
+    fixture =
+        GatewayFixture.start(
+            LocalCluster.builder(directory)
+                .set("reconciler.assume-no-kms-context", String.valueOf(producerUsesKms)));
     s3 = fixture.gateway();
     bucket = fixture.bucket();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws IOException {
     fixture.close();
   }
@@ -210,11 +221,13 @@ class GatewayAttributesIT {
         .isEqualTo(merge(TAGS, Map.of("content-type", "a/b")));
   }
 
-  /** {@code CopyAttributesTest} covers a producer's KMS key, which needs a setting. */
   @Test
   void directObjectKeepsItsAttributesThroughImportRenameAndCopy() throws Exception {
-    var storage =
-        Map.of("x-amz-storage-class", "STANDARD_IA", "x-amz-server-side-encryption", "AES256");
+    Map<String, String> storage =
+        producerUsesKms
+            ? STORAGE
+            : Map.of(
+                "x-amz-storage-class", "STANDARD_IA", "x-amz-server-side-encryption", "AES256");
     Map<String, String> attributes = merge(CONTENT, merge(TAGS, storage));
     for (String directory : List.of("adopted", "imported")) {
       putObject(fixture.store(), directory + "/file", 1, attributes);

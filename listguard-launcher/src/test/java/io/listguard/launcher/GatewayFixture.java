@@ -27,8 +27,12 @@ record GatewayFixture(
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   static GatewayFixture start(Path directory) throws IOException {
+    return start(LocalCluster.builder(directory));
+  }
+
+  static GatewayFixture start(ClusterBuilder builder) throws IOException {
     LocalCluster cluster =
-        LocalCluster.builder(directory)
+        builder
             .setGatewayCount(1)
             .setMaxLag(Duration.ofSeconds(1))
             .set("cluster.partitions", "3")
