@@ -15,3 +15,6 @@ and the partition neither queues nor logs it. Renewing every transaction was rej
 It had paused the coordinator for 3 s, which is the other test's history with the opposite result. It now pauses it for 0.9 s at each of four prepares.
 
 **Cost.** In those 30 s, four requests a second to each partition of a slow transaction. A node that sends nothing for 1.5 s in every attempt, or needs over 6 s, commits nothing. Calls on saturated machines still time out.
+
+**Open (K23).** No fix of the first case keeps P52, which demands an abort in the same history. `coordinatorThatIsSilentInEveryAttemptCommitsItsRetry` is expected to fail.
+Renewals that have reached their limit do not start again for the second prepare of a split.

@@ -10,6 +10,7 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,14 @@ class LockTimeoutTest {
         .as("abort after the base timeout")
         .isNotNull()
         .hasMessageContaining("timed out");
+  }
+
+  @Test
+  @KnownIssue(id = "K23", failure = "commit of a coordinator that is silent in every attempt")
+  void coordinatorThatIsSilentInEveryAttemptCommitsItsRetry() {
+    assertThat(catchThrowable(this::putInTwoPartitions))
+        .as("commit of a coordinator that is silent in every attempt")
+        .isNull();
   }
 
   private PeerRequest pauseCoordinatorAtPrepare(PeerRequest request) {
