@@ -10,6 +10,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.KeyChange;
@@ -241,6 +242,23 @@ class MutationGuardTest extends NamespaceFixture<Services> {
     PageEnd unissued = deep.toBuilder().setSnapshotTimestamp(Long.MIN_VALUE).build();
     assertRefused(
         ErrorCode.INVALID_ARGUMENT, () -> world.await(new PageEnds(index).recordEnd(unissued)));
+  }
+
+  @Test
+  void staleObservationAddsNoEntryToAnExpiredDirectory() {
+    long directoryId = getParentId();
+    commitFile(FILE, FileEntry.newBuilder());
+    Transaction drop = index.beginTransaction();
+    drop.dropDirectory(directoryId);
+    world.await(drop.commit());
+    world.runFor(Duration.ofMinutes(5));
+
+    var slot = new SlotKey(directoryId, "file");
+    Transaction adoption = index.beginTransaction();
+    adoption.requireEmptySince(slot, guard.getUnchangedSince());
+    adoption.putEntry(slot, Entry.newBuilder().setFile(FileEntry.getDefaultInstance()).build());
+    assertThatThrownBy(() -> world.await(adoption.commit()))
+        .hasMessageContaining("The observation is older");
   }
 
   @Test

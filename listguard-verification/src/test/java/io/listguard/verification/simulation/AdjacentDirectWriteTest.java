@@ -294,6 +294,20 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
+  @KnownIssue(id = "review-c 2", failure = "files one lag bound after the delete")
+  void earlierWriteLeavesTheListingsWithTheStoresLag() {
+    bucket.putObject("staging/day/attempt", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(Duration.ofSeconds(5));
+    bucket.deleteObject("staging/day/attempt");
+    world.runFor(LAG);
+
+    assertThat(world.await(client.listAsync("/staging/day", ListOptions.RECURSIVE)))
+        .as("files one lag bound after the delete")
+        .isEmpty();
+  }
+
+  @Test
   void fileOfARenamedDirectorySurvivesTheReuseOfItsOldKey() {
     world.await(client.renameAsync("/staging", "/output"));
     bucket.putObject("staging/first", "second job");

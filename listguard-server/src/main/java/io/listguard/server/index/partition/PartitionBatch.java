@@ -193,6 +193,10 @@ final class PartitionBatch {
         observedSince = Math.min(observedSince, update.getEmptySince());
       }
     }
+    // The header of a dropped directory expires, and the directory then looks unchanged.
+    if (header.getLastChangeTimestamp() == 0 && observedSince < horizon) {
+      throw new ConflictException("The observation is older than the shard's header");
+    }
     if (observedSince < header.getLastChangeTimestamp()) {
       if (observedSince < Math.max(horizon, header.getSplitTimestamp())) {
         throw new ConflictException("The observation is older than the shard's history");

@@ -160,6 +160,10 @@ public record DeletedSubtreeScanner(
                   readSlots(directoryId, children.keySet(), timestamp)
                       .thenComposeAsync(
                           slots -> {
+                            // After a stall, the directory may be purged and look merged again.
+                            if (hasEnded.getAsBoolean()) {
+                              return completedFuture(null);
+                            }
                             Map<String, Entry> unindexed =
                                 Maps.filterKeys(children, name -> !slots.containsKey(name));
                             if (!unindexed.isEmpty()) {
