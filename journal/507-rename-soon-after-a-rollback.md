@@ -17,6 +17,6 @@ Dropping the directory's earlier dates at its return, because a file that was co
 
 **What remains.** A directory that a client created has no backing prefix, and keeps the first date for a lag bound. It is authoritative, where a direct write stays hidden anyway.
 
-**Tests.** All five cases of `DirectWriteLossTest.renameSoonAfterARollbackTakesAnEarlierOverwrite` failed before the fix. `returnUnderARenamedDirectoryTakesNoLaterWrite` passes with and without it, and guards against a date that is too late.
+**Tests.** Five cases of `DirectWriteLossTest.renameSoonAfterARollbackTakesAnEarlierOverwrite` failed before the fix, as did the original history, which is its first case. `returnUnderARenamedDirectoryTakesNoLaterWrite` passes with and without it, and guards against a date that is too late.
 
 **Cost.** A few bytes in the entry of a renamed directory. Entries of earlier releases lack the fields, and behave as before.

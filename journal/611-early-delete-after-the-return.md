@@ -8,6 +8,7 @@
 An expired DELETE is repeated after its claim has settled, and after a LIST and a HEAD.
 
 **What remains.** A request that the store accepts before its deadline, and applies some seconds later, can still follow the return. Older clients do not wait.
+Two more cases were found by reading, and not run. With a client timeout far above the default, a hedge that starts much later has a timeout beyond the fixed 3 s. And an attempt whose scan fails replies without the wait, while another may still send DELETEs.
 
 **Test.** `LateDeleteTest` failed before the fix. A first version with a lag bound of 8 s passed without it, because its request window was shorter than the return delay.
 

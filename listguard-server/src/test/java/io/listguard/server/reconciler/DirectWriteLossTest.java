@@ -325,6 +325,7 @@ class DirectWriteLossTest {
 
   @ParameterizedTest
   @CsvSource({
+    "false, /d/sub, /d/sub, c/f",
     "false, /d, /d, c/sub/f",
     "true, /d, /d, c/sub/f",
     "true, /d/sub, /d, c/sub/f",
