@@ -70,6 +70,23 @@ class StoreLimitsTest {
     assertLengtheningRenameConverges();
   }
 
+  @Test
+  @KnownIssue(id = "simulation 4", failure = "the write under the old path")
+  void blockedRenameHidesNoLaterWriteUnderItsOldPath() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.ARCHIVE_CLASSES.key(), "GLACIER"));
+    bucket.putObject(
+        "d/archived",
+        "content",
+        ObjectMetadata.EMPTY.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER")));
+    fixture.world.runFor(LAG);
+    fixture.renamePath("/d", "/renamed");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    bucket.putObject("d/day/later", "content");
+    fixture.world.runFor(LAG.multipliedBy(30));
+
+    assertThat(fixture.listKeys()).as("the write under the old path").contains("d/day/later");
+  }
+
   private void assertLengtheningRenameConverges() {
     String destination = "/" + "e".repeat(600);
     try {
