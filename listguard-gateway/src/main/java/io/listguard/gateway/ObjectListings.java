@@ -42,6 +42,7 @@ final class ObjectListings {
   private final ListGuardClient client;
   private final ListRequest request;
   private final String directoryKey;
+  private final @Nullable String requestIndexToken;
   private final List<ObjectSummary> objects = new ArrayList<>();
   private final List<String> commonPrefixes = new ArrayList<>();
   private @Nullable String indexToken;
@@ -61,11 +62,11 @@ final class ObjectListings {
       String[] fields = request.continuationToken().split("\\.", 2);
       Preconditions.checkArgument(!fields[0].isEmpty(), "continuation-token is malformed");
       indexToken = fields[0];
-      listedKeyRenamed = GatewayClient.isListedKeyRenamed(indexToken);
       if (fields.length > 1) {
         lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);
       }
     }
+    requestIndexToken = indexToken;
   }
 
   static CompletableFuture<ListPage> listPage(ListGuardClient client, ListRequest request) {
@@ -89,7 +90,10 @@ final class ObjectListings {
                 request.prefix(),
                 Objects.requireNonNullElse(
                     CommonPrefixes.find(request, request.startAfter()), request.startAfter()))
-            : CompletableFuture.completedFuture(listedKeyRenamed);
+            : CompletableFuture.completedFuture(
+                truncated
+                    && requestIndexToken != null
+                    && GatewayClient.isListedKeyRenamed(requestIndexToken));
     return checked.thenCompose(
         renamed -> {
           listedKeyRenamed = renamed;
