@@ -184,6 +184,8 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [329](329-open-gateway-limits.md) Storage classes in listings, and unknown headers
 - [600](600-forked-invocation-ids.md) Forked pyarrow workers' deletes and moves had no effect
 - [601](601-paging-until-an-empty-page.md) Paging until an empty page lists a renamed file twice
+- [700](700-retried-copy.md) A retried copy was refused after it had been applied
+- [703](703-retried-marker-delete.md) A retried marker delete removed a new directory
 
 ### Clients, Hadoop and Spark
 
@@ -229,6 +231,10 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [551](551-repeated-stock-commit.md) A repeated stock job commit lost files
 - [552](552-retries-of-thousands-of-writers.md) 6,000 writers cause no hang or retry storm in the client
 - [553](553-client-of-a-bucket-copy.md) A client of a copy of the bucket destroyed a file
+- [650](650-insert-into-a-dropped-table.md) An insert into a dropped or renamed table succeeded, and its rows were in no table
+- [651](651-overwrite-leaves-a-catalog-partition.md) An overwrite left a deleted partition in the catalog
+- [652](652-partition-dropped-during-a-shuffle.md) An insert missed a partition's drop during its shuffle
+- [653](653-insert-before-the-new-entry.md) An insert between an overwrite's files and its entry mixes two formats (open)
 
 ### Replication, backup and security
 
@@ -273,6 +279,9 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [568](568-replaced-cluster-serves-again.md) A replaced cluster served its old index again
 - [569](569-membership-on-a-loaded-machine.md) `verify membership` has failed calls on a loaded machine
 - [570](570-commands-ask-a-cut-off-node.md) tools 14: `status` and `protect` failed while one node was cut off
+- [670](670-late-restore-requests.md) Late requests of a restore changed a later attempt, or the restored cluster
+- [671](671-late-confirm-disk.md) A late `confirm-disk` confirmed the disk of a later process
+- [672](672-rewritten-ownership-object.md) The ownership object lacked predecessors and revocations that the index had
 
 ### Reconciler
 
@@ -304,6 +313,19 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [508](508-hedged-attempt-replies-early.md) review-c 3: A hedged attempt was answered before the copies and deletes
 - [509](509-returned-file-leaves-the-listing.md) simulation 2: An overwritten file left the listing after it returned to its key
 - [510](510-fallback-copy-stays.md) simulation 3: The fallback copy of a removed version stayed
+- [610](610-failed-fallback-copy.md) K3: A failed fallback copy was not repeated
+- [611](611-early-delete-after-the-return.md) K1: A DELETE that was claimed before the timeout followed the call's return
+- [612](612-resent-rename-copies-again.md) Each attempt of a rename made its own fallback copy
+- [613](613-rename-in-a-store-outage.md) P48: A rename in an imported directory waited for the store during an outage
+- [614](614-convergence-skips-directories.md) P35: await-converged succeeded after skipping directories
+- [615](615-repair-removes-a-preserved-file.md) core-c 1: fsck --repair removed a file that had a fallback copy
+- [616](616-rename-back-discards-the-copy.md) core-c 2: A rename back to the old path discarded the file's only copy
+- [617](617-ninth-rename-takes-a-later-write.md) A directory's ninth rename made its files take later writes
+- [618](618-rewrite-revives-a-deleted-file.md) core-c 4: A rewrite brings a directly deleted file back under the new name (open)
+- [619](619-attributes-of-a-later-write.md) core-c 6: A renamed file had the attributes of a later write
+- [620](620-batch-renames-a-file-twice.md) K3: A batch that renamed a file twice made no fallback copy
+- [701](701-kms-object-without-a-fallback-copy.md) A renamed SSE-KMS object was lost when its old key was reused
+- [702](702-loss-reported-twice.md) Two seeds reported one loss twice
 
 ### Index and listings
 
@@ -329,6 +351,9 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [525](525-top-level-removals-wait.md) K11 (b): The removal of a client's top-level path hid a later write
 - [526](526-open-index-limits.md) K10, gateway 12, K35, K24, K31, K17: Why they stay open
 - [527](527-earlier-write-import-adds-deleted-files.md) review-c 1 and 2: The import of earlier writes added deleted files
+- [630](630-memory-check-of-refused-listings.md) A test no longer checked that refused listings release their memory
+- [631](631-adoption-into-an-expired-directory.md) A stalled adoption added entries to a deleted directory
+- [632](632-blocked-rename-hides-later-writes.md) A blocked rename hides later writes under its old path
 
 ### Import, fsck and the CLI
 
@@ -355,7 +380,13 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [585](585-files-that-minio-does-not-list.md) On MinIO, `import` and `fsck --repair` dropped intact files
 - [586](586-weak-tests.md) Tests that had lost their strictness, and planted defects that no test noticed
 - [587](587-triggers-in-the-fault-run.md) The fault run lacked the triggers of later bugs
-- [588](588-markers-in-the-promise-check.md) The promise check ignored directory markers, and two Swift runs stay unexplained
+- [588](588-markers-in-the-promise-check.md) The promise check ignored directory markers, and two Swift runs were unexplained
+- [673](673-closed-descriptor.md) `get` and `put` used a descriptor that the JVM had opened
+- [674](674-late-import-request.md) A late request started a second import
+- [690](690-races-of-deferred-prepares.md) The simulation no longer noticed the removal of four rules
+- [691](691-retry-of-a-locked-simulated-call.md) The retry in the direct writers' workload hides no failure
+- [692](692-coverage-of-the-checks.md) What the published checks and CI cover
+- [704](704-planted-prune-defect-was-masked.md) The pruning scenario no longer noticed its planted defect
 
 ### Membership and settings
 

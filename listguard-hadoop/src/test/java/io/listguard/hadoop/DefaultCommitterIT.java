@@ -3,6 +3,7 @@ package io.listguard.hadoop;
 import static io.listguard.hadoop.CommitterJob.listFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.protocol.wire.AdminRequest;
@@ -72,17 +73,13 @@ class DefaultCommitterIT {
   }
 
   @Test
-  void tasksMayShareANameThatARetryNoLongerWrites() throws IOException {
+  void taskThatWouldReplaceAnotherTasksFileFails() throws IOException {
     CommitterJob job = createSubmittedJob(parent + "/table").setupJob();
-    job.runTask(0, "a", "day=1/shared").runTask(1, "b", "day=1/shared");
-    job.runTask(2, "day=1/shared", "day=2/replaced");
-    job.runTask(0, /* attempt= */ 1, "a").runTask(2, /* attempt= */ 1, "c");
+    job.runTask(0, "day=1/shared");
 
-    job.commitJob();
-
-    assertThat(listFiles(parent + "/table"))
-        .containsExactly("_SUCCESS", "a", "b", "c", "day=1/shared");
-    assertThat(SharedCluster.getFileSystem().exists(new Path(parent, "table/day=2"))).isFalse();
+    assertThatIOException()
+        .isThrownBy(() -> job.runTask(1, "day=1/shared"))
+        .withMessageContaining("day=1/shared");
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
-import io.listguard.client.NotAppliedException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.hadoop.spark.SparkJobIds;
@@ -40,7 +39,6 @@ import org.slf4j.LoggerFactory;
  * _JOB_ATTEMPT/_attempts/TASK_ATTEMPT/marker    its {@link TaskManifest}
  * _JOB_ATTEMPT/_committed/TASK-INDEX            the marker of each commit of a task, from 0
  * _JOB_ATTEMPT/_output/                         the files of all committed tasks
- * _JOB_ATTEMPT/_deferred/TASK-INDEX/            or those of one that shares a name with another
  * _published/                                   the marker of the job attempt that won
  * </pre>
  *
@@ -158,7 +156,7 @@ public class AtomicCommitter extends FileOutputCommitter {
       }
       state = JobState.STARTED;
     }
-    for (String name : List.of("attempts", "committed", "output", "deferred")) {
+    for (String name : List.of("attempts", "committed", "output")) {
       client.createDirectories(getStagingPath(name));
     }
     SparkJobIds.setJobId(outputDirectory, jobId);
@@ -219,17 +217,9 @@ public class AtomicCommitter extends FileOutputCommitter {
   }
 
   private String getTaskMarkerPath(TaskAttemptContext context, int commitIndex) {
-    return getStagingPath("committed/" + getCommitName(context, commitIndex));
-  }
-
-  private static String getCommitName(TaskAttemptContext context, int commitIndex) {
     TaskID task = context.getTaskAttemptID().getTaskID();
-    return task.getTaskType() + "-" + task.getId() + "-" + commitIndex;
-  }
-
-  /** Returns whether one of the files that tasks give the same name is published, or none. */
-  protected boolean allowsSharedNames() {
-    return false;
+    return getStagingPath(
+        "committed/" + task.getTaskType() + "-" + task.getId() + "-" + commitIndex);
   }
 
   /** An attempt without files commits too, so that it excludes the other attempts. */
@@ -247,27 +237,9 @@ public class AtomicCommitter extends FileOutputCommitter {
     if (taskCommitted) {
       return;
     }
-    try {
-      commitFiles(context, getStagedOutputPath(), "marker");
-    } catch (NotAppliedException e) {
-      if (e.getCode() != ErrorCode.ALREADY_EXISTS || !allowsSharedNames()) {
-        throw e;
-      }
-      // Replacing the other task's file now would lose it if this attempt is replaced in turn.
-      commitFiles(
-          context,
-          getStagingPath("deferred/" + getCommitName(context, earlierCommitCount)),
-          "deferred-marker");
-    }
-    taskCommitted = true;
-  }
-
-  private void commitFiles(TaskAttemptContext context, String destination, String markerName)
-      throws IOException {
     String attemptPath = fileSystem.toClientPath(attemptDirectory);
-    var output = new Move(attemptPath + "/output", destination);
-    var marker =
-        new Move(attemptPath + "/" + markerName, getTaskMarkerPath(context, earlierCommitCount));
+    var output = new Move(attemptPath + "/output", getStagedOutputPath());
+    var marker = new Move(attemptPath + "/marker", getTaskMarkerPath(context, earlierCommitCount));
     new TaskManifest(client, marker.source()).writePaths(output);
     new MarkedBatch(client, marker)
         .applyOnce(
@@ -284,6 +256,7 @@ public class AtomicCommitter extends FileOutputCommitter {
           "Cannot commit %s: another attempt of its task committed while it ran"
               .formatted(context.getTaskAttemptID()));
     }
+    taskCommitted = true;
   }
 
   @Override
@@ -330,13 +303,6 @@ public class AtomicCommitter extends FileOutputCommitter {
       }
     }
     deleteEmptiedDirectories();
-    for (ListingEntry task : client.list(getStagingPath("deferred"))) {
-      var files = new Move(getStagingPath("deferred/" + task.name()), getStagedOutputPath());
-      Batch batch = new TreeMerge(client, CommitRules.UPSERT).planBatch(files);
-      if (batch.getOperationCount() > 0) {
-        client.apply(batch);
-      }
-    }
     if (isMarkingSuccess(context)) {
       String path = getStagedOutputPath() + "/" + SUCCEEDED_FILE_NAME;
       client.put(path, new byte[0], CreateOptions.OVERWRITE);
@@ -354,7 +320,7 @@ public class AtomicCommitter extends FileOutputCommitter {
         for (String file :
             new TaskManifest(client, jobMarker.source() + "/" + replacedName).readPaths()) {
           for (int end = file.lastIndexOf('/');
-              end > file.indexOf('/', jobAttemptPath.length() + 1);
+              end > getStagedOutputPath().length();
               end = file.lastIndexOf('/', end - 1)) {
             directories.add(file.substring(0, end));
           }

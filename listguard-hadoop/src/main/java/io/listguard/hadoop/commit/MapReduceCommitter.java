@@ -64,11 +64,6 @@ final class MapReduceCommitter extends AtomicCommitter {
     }
   }
 
-  @Override
-  protected boolean allowsSharedNames() {
-    return existingOutputRules.mode() == CommitRules.MergeMode.REPLACE_FILES;
-  }
-
   /** A job can wait in a queue for a long time after its format has checked the output. */
   private static boolean wasAbsentAtSubmission(JobContext context) throws IOException {
     Configuration configuration = context.getConfiguration();
