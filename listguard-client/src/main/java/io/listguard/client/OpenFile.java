@@ -106,7 +106,7 @@ public final class OpenFile {
   private CompletableFuture<Void> preferFallback(FileEntry file) {
     return isStaged(file) || file.getObjectKey().equals(path.toKey())
         ? completedFuture(null)
-        : findFallback(file, /* ofCopy= */ false)
+        : findFallback(file, /* ofCopy= */ false, /* readsAttributes= */ true)
             .thenAccept(found -> found.ifPresent(copy -> location = copy));
   }
 
@@ -190,11 +190,17 @@ public final class OpenFile {
    * ofCopy}, looks for its copy at the path's key, whose ETag may differ, or that copy's fallback.
    */
   private CompletableFuture<Optional<FileEntry>> findFallback(FileEntry file, boolean ofCopy) {
+    return findFallback(file, ofCopy, /* readsAttributes= */ false);
+  }
+
+  private CompletableFuture<Optional<FileEntry>> findFallback(
+      FileEntry file, boolean ofCopy, boolean readsAttributes) {
     return context
         .namespace()
         .findFallback(
             FallbackRequest.newBuilder()
                 .setPath(path.toString())
+                .setReadsAttributes(readsAttributes)
                 .setObjectKey(ofCopy ? path.toKey() : file.getObjectKey())
                 .setObjectEtag(ofCopy ? file.getEtag() : getObjectEtag(file))
                 .setFileEtag(ofCopy ? file.getEtag() : "")

@@ -491,7 +491,10 @@ public record DirectChanges(
                         .thenApply(
                             shown ->
                                 found.filter(
-                                    copy -> shown.isEmpty() || !supersedes(shown.get(), copy))))
+                                    copy ->
+                                        shown.isEmpty()
+                                            || !supersedes(
+                                                shown.get(), copy, request.getReadsAttributes()))))
         .thenApply(
             found ->
                 found.map(
@@ -502,11 +505,14 @@ public record DirectChanges(
                             .build()));
   }
 
-  private static boolean supersedes(ObjectSummary object, FallbackCopy copy) {
+  private static boolean supersedes(
+      ObjectSummary object, FallbackCopy copy, boolean readsAttributes) {
     long second = object.lastModified().getEpochSecond();
-    return !object.etag().equals(copy.getSourceEtag())
-        && second >= copy.getSourceEpochSecond()
-        && second <= copy.getCutoffEpochSecond();
+    boolean isLaterVersion =
+        object.etag().equals(copy.getSourceEtag())
+            ? readsAttributes && second > copy.getSourceEpochSecond()
+            : second >= copy.getSourceEpochSecond();
+    return isLaterVersion && second <= copy.getCutoffEpochSecond();
   }
 
   /**

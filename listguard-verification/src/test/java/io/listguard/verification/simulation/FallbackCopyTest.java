@@ -480,6 +480,17 @@ class FallbackCopyTest {
   }
 
   @Test
+  void renamedFileShowsTheAttributesOfAnEarlierWriteThatItsFallbackCopyMissed() {
+    setLag(LAG);
+    rewriteWithMetadata();
+    renamePath("/staging", "/_temporary");
+    world.runFor(LAG.multipliedBy(2));
+    OpenFile file = world.await(client.openAsync("/_temporary/day/part"));
+
+    assertThat(world.await(file.readMetadata()).userMetadata()).containsEntry("job", "second");
+  }
+
+  @Test
   void copyTakesNoAttributeOfALaterWriteThatOnlyHeadShows() {
     renamePath("/staging/day/part", "/output");
     bucket.getControl().configure(Map.of("simulator.list-lag", LAG.toSeconds() + "s"));
