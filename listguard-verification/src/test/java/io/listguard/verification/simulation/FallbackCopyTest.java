@@ -552,4 +552,15 @@ class FallbackCopyTest {
 
     assertThat(world.await(file.readMetadata()).userMetadata()).isEmpty();
   }
+
+  @Test
+  @KnownIssue(id = "review-g 4", failure = "the metadata after the return")
+  void returnedFileShowsItsOwnAttributesAtOnce() {
+    renameAwayAndBack("/staging/day/part", this::rewriteWithMetadata);
+    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+
+    assertThat(world.await(file.readMetadata()).userMetadata())
+        .as("the metadata after the return")
+        .isEmpty();
+  }
 }
