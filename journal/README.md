@@ -326,6 +326,7 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [620](620-batch-renames-a-file-twice.md) K3: A batch that renamed a file twice made no fallback copy
 - [701](701-kms-object-without-a-fallback-copy.md) A renamed SSE-KMS object was lost when its old key was reused
 - [702](702-loss-reported-twice.md) Two seeds reported one loss twice
+- [705](705-rewrite-is-deleted-after-a-rename-back.md) A rewrite of the same bytes is deleted after a rename back
 
 ### Index and listings
 

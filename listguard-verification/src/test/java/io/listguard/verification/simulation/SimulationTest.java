@@ -2,6 +2,7 @@ package io.listguard.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +53,14 @@ class SimulationTest {
   @Test
   void fallbackCopyOfARemovedVersionIsDeletedWhileItsKeyHasAProblem() {
     Simulation.Report report = Simulation.runSeed(99311);
+
+    assertThat(report.violations()).as(report::describeFailure).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(id = "simulation 5", failure = "written directly to 'a/f' at 416.383")
+  void rewriteOfTheSameBytesSurvivesARenameBack() {
+    Simulation.Report report = Simulation.runSeed(50147);
 
     assertThat(report.violations()).as(report::describeFailure).isEmpty();
   }
