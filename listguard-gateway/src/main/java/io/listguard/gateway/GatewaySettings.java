@@ -2,6 +2,7 @@ package io.listguard.gateway;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
@@ -43,7 +44,7 @@ public final class GatewaySettings {
       Setting.ofString(
           "gateway.access-key",
           "",
-          "The access key id with which S3 clients sign. If empty, a loopback address accepts the store's key pair.");
+          "The access key id with which S3 clients sign. If empty, the store's key pair is accepted where the gateway and the store are both on loopback.");
   public static final Setting<String> SECRET_KEY =
       Setting.ofString("gateway.secret-key", "", "The secret of gateway.access-key.");
 
@@ -58,7 +59,7 @@ public final class GatewaySettings {
 
   /**
    * Returns the key pair with which S3 clients get the rights of {@link #TOKEN}. Every Java client
-   * has the store's, so it is the default only on a loopback address.
+   * has the store's, so it is the default only if the gateway and the store are both on loopback.
    */
   public static Optional<StoreCredentials> getClientCredentials(Settings settings)
       throws UnknownHostException {
@@ -69,7 +70,8 @@ public final class GatewaySettings {
     if (!own.accessKey().isEmpty()) {
       return Optional.of(own);
     }
-    if (!InetAddress.getByName(settings.get(ADDRESS).getHost()).isLoopbackAddress()) {
+    if (!InetAddress.getByName(settings.get(ADDRESS).getHost()).isLoopbackAddress()
+        || !isLoopbackHost(settings.get(S3Config.ENDPOINT).getHost())) {
       return Optional.empty();
     }
     StoreCredentials store = S3Config.fromSettings(settings).credentials();
@@ -78,5 +80,12 @@ public final class GatewaySettings {
           ACCESS_KEY, "missing; the store has no permanent key pair that clients could use");
     }
     return Optional.of(store);
+  }
+
+  /** Resolves no name, because only {@code store.proxy} may be able to resolve {@code host}. */
+  private static boolean isLoopbackHost(String host) {
+    return InetAddresses.isUriInetAddress(host)
+        ? InetAddresses.forUriString(host).isLoopbackAddress()
+        : host.equalsIgnoreCase("localhost");
   }
 }
