@@ -750,6 +750,30 @@ class GatewayRequestsIT {
   }
 
   @Test
+  @KnownIssue(id = "s3-tests 1", failure = "content after the put that ended last")
+  void overlappingPutThatEndsLastWins() throws IOException {
+    try (var put = startRequest("PUT", "overlapped", Map.of(), 1)) {
+      putText("overlapped", "A");
+      put.sendBytes("B".getBytes(UTF_8));
+      assertThat(put.readStatus()).isEqualTo(200);
+    }
+    assertThat(readText("overlapped")).as("content after the put that ended last").isEqualTo("B");
+  }
+
+  /** CloudFront adds this header to its origin requests, only to trace them. */
+  @Test
+  @KnownIssue(id = "K39", failure = "does not support x-amz-cf-id")
+  void unknownHeaderWithoutAnEffectIsIgnored() {
+    putText("traced", "content");
+    assertThatCode(
+            () ->
+                readText(
+                    "traced",
+                    get -> get.overrideConfiguration(call -> call.putHeader("x-amz-cf-id", "1"))))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   @KnownIssue(id = "K17", failure = "listed storage class")
   void listingShowsTheStorageClass() {
     assertStatus(200, "PUT", "class/file", Map.of("x-amz-storage-class", "STANDARD_IA"));
