@@ -25,6 +25,7 @@ final class MoveDriver {
   private CompletableFuture<?> emptyEntry = CompletableFuture.completedFuture(null);
   private volatile CommittedChange committedChange = new CommittedChange(0, new LogId());
   private volatile long settledEpoch;
+  private volatile long stalledEpoch;
 
   MoveDriver(RaftNode node, HostContext host) {
     this.node = node;
@@ -33,6 +34,10 @@ final class MoveDriver {
 
   long getSettledEpoch() {
     return settledEpoch;
+  }
+
+  long getStalledEpoch() {
+    return stalledEpoch;
   }
 
   /** Starts or retries the change. Blocks on the network. One thread calls it at a time. */
@@ -47,6 +52,12 @@ final class MoveDriver {
     } else if (change.isDone()) {
       change =
           node.changeMembers(members.targetIds())
+              .whenComplete(
+                  (unused, failure) -> {
+                    if (failure != null) {
+                      stalledEpoch = members.epoch();
+                    }
+                  })
               .thenCompose(
                   ignored ->
                       leadership.appendEntry(ByteBuffer.wrap(RowBatchCodec.encode(new RowBatch()))))
@@ -61,7 +72,7 @@ final class MoveDriver {
     }
   }
 
-  /** A reversed move can return to a node that is down, and cannot be reversed again. */
+  /** A reversed move can return to a node that is down, and must end without it. */
   private boolean haveNewMembersCaughtUp(int groupId, Members members) {
     boolean reversed = host.topology().get().getGroups(groupId).getReversed();
     List<Integer> newIds =

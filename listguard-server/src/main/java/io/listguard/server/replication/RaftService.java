@@ -115,6 +115,7 @@ final class RaftService {
       state.addLeaderTerms(leadership == null ? 0 : leadership.getTerm());
       state.addEndedTerms(replica == null ? Long.MAX_VALUE : replica.getLastEndedTerm());
       state.addSettledEpochs(replica == null ? 0 : replica.getSettledEpoch());
+      state.addStalledEpochs(replica == null ? 0 : replica.getStalledEpoch());
       if (!host.mark().isCurrent(groupId)) {
         state.addUnprovenGroupIds(groupId);
       }

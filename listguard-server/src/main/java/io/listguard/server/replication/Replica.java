@@ -127,6 +127,10 @@ final class Replica implements RpcFactoryAdapter.Sender {
     return moves.getSettledEpoch();
   }
 
+  long getStalledEpoch() {
+    return moves.getStalledEpoch();
+  }
+
   long getTerm() {
     return host.log().getState(groupId).term();
   }

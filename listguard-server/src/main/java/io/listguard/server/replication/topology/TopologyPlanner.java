@@ -127,7 +127,7 @@ public final class TopologyPlanner {
                       !members.previousIds().contains(id)
                           && !isActive(id)
                           && !reachableNodes.containsKey(id))
-          && !group.getReversed()) {
+          && (!group.getReversed() || isStalled(groupId, members.epoch()))) {
         setMembers(group, members.previousIds(), members.targetIds());
         group.setReversed(true);
       }
@@ -137,6 +137,17 @@ public final class TopologyPlanner {
   private boolean isSettled(int groupId, long epoch) {
     return reachableNodes.values().stream()
         .anyMatch(node -> node.getSettledEpochs(groupId) == epoch);
+  }
+
+  /**
+   * Raft cannot add a node that is down. So if both ends of a move are down, only the one that is
+   * already in the Raft configuration can be settled.
+   */
+  private boolean isStalled(int groupId, long epoch) {
+    return reachableNodes.values().stream()
+        .anyMatch(
+            node ->
+                groupId < node.getStalledEpochsCount() && node.getStalledEpochs(groupId) == epoch);
   }
 
   private void updateNodes() {

@@ -124,6 +124,39 @@ final class TopologyPlannerTest {
         .hasSize(TopologyPlanner.MAX_CONCURRENT_MOVES);
   }
 
+  @Property
+  void rebuildEndsAfterItsNewNodeFailsToo(
+      @ForAll boolean isNewNodeConfigured, @ForAll boolean newNodeReturns) {
+    Topology topology = Topologies.createInitial(List.of(0, 1, 2, 3, 4), 1, 3);
+    NodeState idle = NodeState.newBuilder().addSettledEpochs(0).addStalledEpochs(0).build();
+    topology = TopologyPlanner.planNextStep(topology, Map.of(0, idle, 1, idle, 3, idle), Set.of(2));
+    assertThat(topology.getGroups(0).getTargetIdsList()).containsOnly(0, 1, 3);
+    Set<Integer> configuredIds = Set.of(0, 1, isNewNodeConfigured ? 3 : 2);
+    topology =
+        TopologyPlanner.planNextStep(topology, Map.of(0, idle, 1, idle, 4, idle), Set.of(2, 3));
+
+    Set<Integer> reachableIds = newNodeReturns ? Set.of(0, 1, 3) : Set.of(0, 1, 4);
+    for (int step = 0; step < 10; step++) {
+      GroupRecord group = topology.getGroups(0);
+      // Raft adds only a node that has caught up.
+      boolean succeeds =
+          Sets.union(configuredIds, reachableIds).containsAll(group.getTargetIdsList());
+      if (succeeds) {
+        configuredIds = Set.copyOf(group.getTargetIdsList());
+      }
+      NodeState state =
+          NodeState.newBuilder()
+              .addSettledEpochs(succeeds ? group.getEpoch() : 0)
+              .addStalledEpochs(succeeds ? 0 : group.getEpoch())
+              .build();
+      topology =
+          TopologyPlanner.planNextStep(
+              topology, Maps.toMap(reachableIds, id -> state), Set.of(2, 3));
+    }
+
+    assertThat(Members.of(topology.getGroups(0)).allIds()).hasSameElementsAs(reachableIds);
+  }
+
   @Example
   void invalidChangesAreRefused() {
     assertRefused(createAddition(1), "cannot be used again");
