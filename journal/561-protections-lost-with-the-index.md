@@ -9,7 +9,7 @@
 **Fix.** The ownership object has them, [like the revocations](560-revocation-objects-stay.md). The request that finishes a restore adds them to those of the backup.
 Either source can be the later, so a path keeps the stricter options, and an `unprotect` after the backup is undone.
 
-`protect` does not wait for the object. A change in the last few minutes before the loss of the index is in neither the backup nor the bucket, which is [K14](395-changes-after-backup.md).
+The ownership object gets a change only minutes later, so `protect` also [writes an object of its own](770-protection-lost-in-a-restore.md).
 
 **Tests.** `RestoreOfAccessRulesTest.aRecoveryKeepsTheProtections` and `aRestoreKeepsTheStricterOfEachPathsProtections`.
 

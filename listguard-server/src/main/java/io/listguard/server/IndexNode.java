@@ -29,6 +29,7 @@ import io.listguard.server.admin.AuditLog;
 import io.listguard.server.admin.HotDirectories;
 import io.listguard.server.admin.HttpEndpoint;
 import io.listguard.server.admin.NodeMonitor;
+import io.listguard.server.admin.ProtectionRegistry;
 import io.listguard.server.admin.RequestRecorder;
 import io.listguard.server.admin.ResourceMeter;
 import io.listguard.server.admin.StatusCollector;
@@ -226,7 +227,9 @@ public final class IndexNode {
             new ResourceMeter(settings.get(NodeSettings.DATA_DIRECTORY)),
             status,
             tokens,
-            services.getProtectedPaths());
+            new ProtectionRegistry(
+                services.getProtectedPaths(),
+                services.getReconciler().getBackupSupport().getProtectionObjects()));
 
     var watcher =
         new PathWatcher(

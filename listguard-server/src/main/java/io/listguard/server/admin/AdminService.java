@@ -8,7 +8,6 @@ import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.GroupChecksums;
 import io.listguard.protocol.wire.Response;
-import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.rpc.PeerChannels;
 import io.listguard.server.rpc.RequestHandler;
@@ -24,7 +23,7 @@ public record AdminService(
     ResourceMeter resources,
     StatusCollector status,
     TokenRegistry tokens,
-    ProtectedPaths protectedPaths) {
+    ProtectionRegistry protections) {
   private static final long PROCESS_ID = new SecureRandom().nextLong() | 1;
 
   /** Returns a handler that passes all other requests to {@code next}. */
@@ -60,15 +59,17 @@ public record AdminService(
       case LIST_TOKENS -> tokens.readTokens().thenApply(response::setTokens);
       case LIST_KEY_PAIRS -> tokens.listKeyPairs().thenApply(response::setKeyPairs);
       case PROTECT ->
-          protectedPaths
-              .protect(request.getProtect(), request.getChangeToken())
+          protections
+              .protectPath(request.getProtect(), request.getChangeToken())
               .thenApply(unused -> response);
       case UNPROTECT_PATH ->
-          protectedPaths
-              .unprotect(NamespacePath.parse(request.getUnprotectPath()), request.getChangeToken())
+          protections
+              .unprotectPath(
+                  NamespacePath.parse(request.getUnprotectPath()), request.getChangeToken())
               .thenApply(unused -> response);
       case LIST_PROTECTED_PATH ->
-          protectedPaths
+          protections
+              .paths()
               .listPaths(NamespacePath.parse(request.getListProtectedPath()))
               .thenApply(response::setProtectedPaths);
       case CONFIRM_DISK_NODE_ID ->

@@ -6,7 +6,9 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.OwnershipTerms;
+import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.ProtectedPathList;
 import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.bucket.ReconcilerConfig;
@@ -23,8 +25,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Copies the protected paths and the revocations into the ownership object, for a restore.
  *
- * <p>Invariant: the object of a revocation is deleted only once every takeover, and every later
- * version of the ownership object, will have that revocation.
+ * <p>Invariant: the object of a revocation, or a snapshot of the protections, is deleted only once
+ * every takeover, and every later version of the ownership object, will have that revocation, or
+ * protections at least as recent.
  */
 record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects objects) {
   /**
@@ -39,8 +42,7 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
         .thenCompose(ids -> collectRevocations(ids, required, recorded, listing))
         .thenCompose(
             revocations ->
-                readRow(Table.PROTECTED_PATHS)
-                    .thenApply(row -> Rows.parse(ProtectedPathList.parser(), row.orElse(null)))
+                collectProtections(required, listing)
                     .thenApply(
                         protections ->
                             required.toBuilder()
@@ -49,7 +51,7 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
                                     OwnershipObjects.getUnion(
                                         required.getRevocationsList(), revocations))
                                 .clearProtectedPaths()
-                                .addAllProtectedPaths(protections.getPathsList())
+                                .addAllProtectedPaths(protections)
                                 .build()));
   }
 
@@ -70,21 +72,54 @@ record AccessRules(ReconcilerConfig config, Index index, OwnershipObjects object
                     .thenApply(unused -> OwnershipObjects.getUnion(listed, indexed)));
   }
 
+  private CompletableFuture<List<ProtectedPath>> collectProtections(
+      OwnershipTerms required, Listing listing) {
+    return readRow(Table.PROTECTED_PATHS)
+        .thenCompose(
+            row -> {
+              List<ProtectedPath> indexed =
+                  Rows.parse(ProtectedPathList.parser(), row.orElse(null)).getPathsList();
+              // Only this cluster's changes and its predecessors' can have snapshots.
+              return (row.isPresent() || required.getPredecessorsCount() > 0)
+                      && indexed.equals(required.getProtectedPathsList())
+                      && isSettledOwner(listing)
+                  ? deleteSnapshots(listing).thenApply(unused -> indexed)
+                  : completedFuture(indexed);
+            });
+  }
+
+  /** A node that read the index before a recent snapshot may still write the ownership object. */
+  private CompletableFuture<Void> deleteSnapshots(Listing listing) {
+    return ProtectionObjects.listSnapshots(objects.probe())
+        .thenCompose(
+            snapshots ->
+                Futures.runAll(
+                    snapshots.stream().filter(snapshot -> isSettled(snapshot, listing)).toList(),
+                    snapshot -> objects.store().deleteObject(snapshot.key(), null)));
+  }
+
+  private boolean isSettledOwner(Listing listing) {
+    return listing.others().isEmpty()
+        && listing.own().filter(own -> isSettled(own, listing)).isPresent();
+  }
+
   /**
    * A node that read an earlier version did so within a lag bound of this one. It has written its
    * own object, or another version, within three request windows, which {@code listing} would show.
    */
-  private CompletableFuture<Void> deleteRecorded(
-      List<String> listed, List<String> recorded, Listing listing) {
+  private boolean isSettled(ObjectSummary object, Listing listing) {
     Duration minAge =
         config
             .lagBound()
             .plus(config.clockMargin())
             .multipliedBy(2)
             .plus(config.getRequestWindow().multipliedBy(3));
-    if (!listing.others().isEmpty()
-        || listing.own().isEmpty()
-        || listing.own().get().lastModified().plus(minAge).isAfter(listing.startTime())) {
+    return !object.lastModified().plus(minAge).isAfter(listing.startTime());
+  }
+
+  private CompletableFuture<Void> deleteRecorded(
+      List<String> listed, List<String> recorded, Listing listing) {
+    if (!isSettledOwner(listing)) {
       return completedFuture(null);
     }
     var revocations = ImmutableSet.copyOf(recorded);

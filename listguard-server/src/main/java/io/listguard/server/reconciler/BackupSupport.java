@@ -12,7 +12,6 @@ import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.OwnershipTerms;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.protocol.wire.RestoredRows;
@@ -35,6 +34,7 @@ import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.ownership.BucketTakeover;
+import io.listguard.server.ownership.ProtectionObjects;
 import io.listguard.server.ownership.RevocationObjects;
 import java.time.Duration;
 import java.util.List;
@@ -85,12 +85,19 @@ public final class BackupSupport {
         takeover.store(), takeover.objects().probe(), takeover.ownership());
   }
 
-  /** Returns the protections in the ownership objects that the takeover replaced. */
+  public ProtectionObjects getProtectionObjects() {
+    return new ProtectionObjects(index, takeover.objects(), takeover.ownership());
+  }
+
+  /** Returns the protections that the bucket's earlier owners recorded in it. */
   public CompletableFuture<List<ProtectedPath>> readInheritedProtections() {
     return takeover
         .ownership()
         .readInheritedTerms()
-        .thenApply(OwnershipTerms::getProtectedPathsList);
+        .thenCombine(
+            getProtectionObjects().readProtections(),
+            (terms, listed) ->
+                terms.toBuilder().addAllProtectedPaths(listed).getProtectedPathsList());
   }
 
   public CompletableFuture<Takeover> beginRestore(

@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.TokenList;
 import io.listguard.server.admin.AccessControl;
+import io.listguard.server.admin.ProtectionRegistry;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Restore;
@@ -80,9 +81,18 @@ class RestoreOfAccessRulesTest {
   private void protectPath(String path, boolean allowS3Deletes) {
     fixture.awaitCall(
         node ->
-            node.namespace()
-                .getProtectedPaths()
-                .protect(createProtection(path, allowS3Deletes), 0));
+            createProtectionRegistry(node).protectPath(createProtection(path, allowS3Deletes), 0));
+  }
+
+  private void unprotectPath(String path) {
+    fixture.awaitCall(
+        node -> createProtectionRegistry(node).unprotectPath(NamespacePath.parse(path), 0));
+  }
+
+  private static ProtectionRegistry createProtectionRegistry(ReconcilerFixture.Services node) {
+    return new ProtectionRegistry(
+        node.namespace().getProtectedPaths(),
+        node.reconciler().getBackupSupport().getProtectionObjects());
   }
 
   private List<ProtectedPath> readProtections() {
@@ -254,9 +264,7 @@ class RestoreOfAccessRulesTest {
     protectPath("/kept \"é\"", /* allowS3Deletes= */ true);
     protectPath("/released", /* allowS3Deletes= */ false);
     fixture.world.runFor(IDLE_DURATION);
-    fixture.awaitCall(
-        node ->
-            node.namespace().getProtectedPaths().unprotect(NamespacePath.parse("/released"), 0));
+    unprotectPath("/released");
     fixture.world.runFor(IDLE_DURATION);
     for (int incarnation = 2; incarnation <= 3; incarnation++) {
       replaceCluster(incarnation);
@@ -265,6 +273,50 @@ class RestoreOfAccessRulesTest {
       assertThat(readProtections()).containsExactly(createProtection("/kept \"é\"", true));
       fixture.world.runFor(LAG);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 15})
+  void aProtectionAfterTheBackupSurvivesTwoRestores(int lagCount) throws IOException {
+    fixture.createDirectory("/a");
+    Path file = writeBackup();
+    protectPath("/a", /* allowS3Deletes= */ false);
+    for (int incarnation = 2; incarnation <= 3; incarnation++) {
+      fixture.world.runFor(LAG.multipliedBy(lagCount));
+      replaceCluster(incarnation);
+      Restore.restoreBackup(connection, file, difference -> {});
+
+      assertThat(readProtections()).containsExactly(createProtection("/a", false));
+    }
+    fixture.world.runFor(IDLE_DURATION);
+    assertThat(fixture.bucket.getContents().keySet()).noneMatch(key -> key.contains("protections"));
+  }
+
+  @Test
+  void aRecoveryTakesOnlyTheLastSnapshotOfTheProtections() throws IOException {
+    List.of("/kept", "/released").forEach(fixture::createDirectory);
+    protectPath("/released", /* allowS3Deletes= */ false);
+    protectPath("/kept", /* allowS3Deletes= */ false);
+    unprotectPath("/released");
+    fixture.world.runFor(LAG.dividedBy(10));
+    replaceCluster(2);
+    Restore.recoverFromBucket(connection, difference -> {});
+
+    assertThat(readProtections()).containsExactly(createProtection("/kept", false));
+  }
+
+  @Test
+  void aProtectionInAStoreOutageIsEnforcedButNotAcknowledged() {
+    fixture.createDirectory("/a");
+    fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
+    ProtectionRegistry registry = createProtectionRegistry(fixture.cluster.getNode(0).services());
+
+    assertThatThrownBy(
+            () -> fixture.world.await(registry.protectPath(createProtection("/a", false), 0)))
+        .hasMessageContaining("/a is protected, but a restore could lose");
+    assertThat(readProtections()).containsExactly(createProtection("/a", false));
+    unprotectPath("/a");
+    assertThat(readProtections()).isEmpty();
   }
 
   @Test
