@@ -28,7 +28,7 @@ An independent tester (a model) found that a gateway of 7cc3334 refused a token 
 
 The new check at first had no bound on a key's depth or a snapshot's age. `pageEndThatNeedsAnUnboundedCheckIsRefused` failed without one.
 
-**Cost.** Two rows for each rename for 6 hours, at most 32 for a batch, and one for each distinct page end for 6 to 12 hours; not timed.
+**Cost.** Two rows for each rename for 6 hours, at most 2,048 for a batch, and one for each distinct page end for 6 to 12 hours; not timed.
 A reader whose bookmark is the end of a truncated page is refused after a rename across it, until 6 hours have passed or a new listing ends a page there.
 
 ## No rule covers every pause

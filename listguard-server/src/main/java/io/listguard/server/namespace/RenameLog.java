@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
 
 /** The renames of the last {@link RenameRows#RETENTION_NANOS}, by the keys that they touched. */
 record RenameLog(Index index) {
-  private static final int MAX_LOGGED_KEYS = 16;
+  private static final int MAX_LOGGED_KEYS = 1024;
   private static final int MAX_PERIODS_PER_READ = 16;
 
   /** Each ancestor of a last key is a query. Every key that the store accepts is within this. */

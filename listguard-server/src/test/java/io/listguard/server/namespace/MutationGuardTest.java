@@ -28,6 +28,7 @@ import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.testing.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -328,6 +329,56 @@ class MutationGuardTest extends NamespaceFixture<Services> {
 
     world.await(ends.checkEnd(unaffected));
     assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> world.await(ends.checkEnd(crossed)));
+  }
+
+  @Test
+  void batchOfTopLevelFilesCrossesNoPageEndInADirectory() {
+    var batch = MutationBatch.newBuilder();
+    for (int i = 0; i < 17; i++) {
+      commitFile("/source-" + i, FileEntry.newBuilder());
+      batch
+          .addRenamesBuilder()
+          .setSource(resolveTarget("/source-" + i))
+          .setDestination(resolveTarget("/destination-" + i));
+    }
+    PageEnd unaffected = recordPageEnd("a/b/", "a/b/file");
+    PageEnd crossed = recordPageEnd("", "middle");
+    applyMutation(MutationRequest.newBuilder().setBatch(batch));
+
+    checkPageEnd(unaffected);
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(crossed));
+  }
+
+  @Test
+  void largeBatchIsLoggedAsItsDeepestDirectories() {
+    PageEnd unaffected = recordPageEnd("a/b/", "a/b/file");
+    PageEnd crossed = recordPageEnd("a/c/", "a/c/5");
+    logLargeBatch("a/c/");
+
+    checkPageEnd(unaffected);
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(crossed));
+  }
+
+  @Test
+  @KnownIssue(id = "K10 (b)", failure = "page in a directory that the batch did not change")
+  void largeBatchCrossesNoPageEndInASiblingDirectory() {
+    PageEnd end = recordPageEnd("a/b/", "a/b/file");
+    logLargeBatch("a/");
+
+    assertThatCode(() -> checkPageEnd(end))
+        .as("page in a directory that the batch did not change")
+        .doesNotThrowAnyException();
+  }
+
+  /** Logs the destinations /a/marker and 1,024 files under {@code prefix}. */
+  private void logLargeBatch(String prefix) {
+    List<String> keys = new ArrayList<>(List.of("a/marker"));
+    for (int i = 0; i < 1024; i++) {
+      keys.add(prefix + i);
+    }
+    Transaction transaction = index.beginTransaction();
+    RenameLog.recordKeys(transaction, /* partition= */ 0, Role.DESTINATION, keys);
+    world.await(transaction.commit());
   }
 
   private PageEnd recordPageEnd(String prefix, String lastKey) {
