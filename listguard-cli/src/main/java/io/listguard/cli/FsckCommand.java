@@ -2,6 +2,7 @@ package io.listguard.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.ValueType;
@@ -44,6 +45,11 @@ final class FsckCommand extends ClientCommand {
     }
     if (report.countRemainingFaults() > 0) {
       throw new IOException("Remaining faults: " + report.countRemainingFaults());
+    }
+    if (!report.unconfirmedFindings().isEmpty()) {
+      throw new IOException(
+          "The check is incomplete. Run it again, because these files may have a fault and were renamed before each second check: "
+              + Lists.transform(report.unconfirmedFindings(), Finding::getPath));
     }
     // A directory that was renamed or deleted meanwhile has not been checked to its end.
     requireDirectory(client);

@@ -21,6 +21,7 @@ import io.listguard.protocol.wire.Response;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.SnapshotPinner;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.NamedSlot;
@@ -29,7 +30,6 @@ import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupRows;
 import io.listguard.server.reconciler.BackupSupport;
 import io.listguard.server.rpc.RequestHandler;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,13 +42,9 @@ import java.util.stream.Stream;
  */
 public final class BackupService {
   private static final int PAGE_SIZE = 2048;
-  private static final Duration PIN_DURATION = Duration.ofMinutes(5);
-  private static final Duration PIN_RENEWAL_INTERVAL = Duration.ofSeconds(20);
 
   /** An earlier command neither saves nor restores the rows that keep deleted files hidden. */
   private static final int MIN_WIRE_VERSION = 3;
-
-  private record Pin(long timestamp, long renewalTimestamp) {}
 
   private final Index index;
   private final long incarnation;
@@ -56,7 +52,7 @@ public final class BackupService {
   private final BackupRows rows;
   private final TokenRegistry tokens;
   private final ProtectedPaths protectedPaths;
-  private volatile Pin lastPin = new Pin(0, 0);
+  private final SnapshotPinner pinner;
 
   public BackupService(
       Index index,
@@ -70,6 +66,7 @@ public final class BackupService {
     this.rows = reconciler.getRows();
     this.tokens = tokens;
     this.protectedPaths = protectedPaths;
+    pinner = new SnapshotPinner(index);
   }
 
   /** Returns a handler that passes all other requests to {@code next}. */
@@ -175,9 +172,8 @@ public final class BackupService {
   }
 
   private CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
-    return index
-        .catchUpTo(request.getTimestamp())
-        .thenCompose(now -> renewPin(request.getTimestamp(), now))
+    return pinner
+        .renewPin(request.getTimestamp())
         .thenCompose(
             unused -> {
               if (request.hasCursor()) {
@@ -275,17 +271,6 @@ public final class BackupService {
         .getDirectories()
         .getSlots(directoryId, List.of(), now, now)
         .thenApply(read -> !read.merged() ? read.importTimestamp() : locked ? 0 : now);
-  }
-
-  private CompletableFuture<Void> renewPin(long timestamp, long now) {
-    Pin pin = lastPin;
-    if (pin.timestamp() == timestamp
-        && now - pin.renewalTimestamp() < PIN_RENEWAL_INTERVAL.toNanos()) {
-      return completedFuture(null);
-    }
-    return index
-        .pinSnapshot(timestamp, PIN_DURATION)
-        .thenRun(() -> lastPin = new Pin(timestamp, now));
   }
 
   private static BackupPage.Builder toPage(

@@ -2,6 +2,7 @@ package io.listguard.server.inspection;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.listguard.common.Units;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.CheckRequest;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The calling side of a consistency check: it walks a subtree page by page, and keeps only the
@@ -40,15 +42,23 @@ public final class Fsck {
    * The confirmed findings.
    *
    * @param findings whether each was repaired
+   * @param unconfirmedFindings those whose file was renamed before each of their second checks
    * @param backlog has the problems that the reconciler has found by itself
    */
-  public record Report(long entryCount, Map<Finding, Boolean> findings, Backlog backlog) {
+  public record Report(
+      long entryCount,
+      Map<Finding, Boolean> findings,
+      List<Finding> unconfirmedFindings,
+      Backlog backlog) {
     public long countRemainingFaults() {
       return Collections.frequency(findings.values(), false) + backlog.getProblemCount();
     }
   }
 
   private static final int PAGES_PER_PROGRESS_REPORT = 200;
+
+  /** Each round waits for a lag bound, and a client can rename a file in every one. */
+  private static final int MAX_CONFIRMATION_ROUNDS = 3;
 
   /** The directories that only the store has may be the whole bucket. */
   private static final int MAX_STORE_ONLY_PAGES = 2000;
@@ -70,11 +80,11 @@ public final class Fsck {
     walk.checkPages(/* skipsEntries= */ false);
     walk.reportSkippedDirectories();
     Map<Finding, Boolean> findings = new LinkedHashMap<>();
-    while (!walk.suspectPages.isEmpty()) {
+    for (int round = 0; round < MAX_CONFIRMATION_ROUNDS && !walk.suspectPages.isEmpty(); round++) {
       findings.putAll(confirmFindings(path, walk.suspectPages, repair, /* skipsEntries= */ false));
       walk.findRenamedSuspects(findings.keySet());
     }
-    return new Report(walk.entryCount, findings, getBacklog(path));
+    return new Report(walk.entryCount, findings, walk.streamSuspects().toList(), getBacklog(path));
   }
 
   /** Returns the confirmed findings of keys at and under {@code path} that no listing shows. */
@@ -105,11 +115,15 @@ public final class Fsck {
 
     /**
      * Of a directory that an earlier call has visited, checks the entries written since the start.
+     * Each call but the first reads the entries at one timestamp, so that no rename can hide one.
      */
     void checkPages(boolean skipsEntries) throws IOException {
       Deque<CheckRequest> pendingPages =
           new ArrayDeque<>(List.of(CheckRequest.newBuilder().setPath(path).build()));
       Set<Long> visitedIds = new HashSet<>();
+      Set<Long> incompleteIds = new HashSet<>();
+      boolean readsSnapshot = startTimestamp != 0;
+      long snapshotTimestamp = 0;
       while (!pendingPages.isEmpty()) {
         CheckRequest page = pendingPages.pop();
         boolean checked = checkedIds.contains(page.getDirectoryId());
@@ -121,8 +135,19 @@ public final class Fsck {
         }
         page = page.toBuilder().setChangedSince(checked ? startTimestamp : 0).build();
         CheckResult result =
-            checkPage(page.toBuilder().setIdle(idle).setSkipsEntries(skipsEntries));
+            checkPage(
+                page.toBuilder()
+                    .setIdle(idle)
+                    .setSkipsEntries(skipsEntries)
+                    .setSnapshotTimestamp(snapshotTimestamp));
         startTimestamp = startTimestamp == 0 ? result.getTimestamp() : startTimestamp;
+        if (readsSnapshot && snapshotTimestamp == 0) {
+          snapshotTimestamp = result.getTimestamp();
+        }
+        // The directory has left the subtree, and may return.
+        if (!page.getStorePage() && result.getNextRequestsCount() == 0) {
+          incompleteIds.add(page.getDirectoryId());
+        }
         result.getNextRequestsList().forEach(pendingPages::push);
         entryCount += checked ? 0 : result.getEntryCount();
         if (result.getFindingsCount() > 0) {
@@ -132,7 +157,11 @@ public final class Fsck {
           progress.accept("Checked " + entryCount + " entries");
         }
       }
-      checkedIds.addAll(visitedIds);
+      checkedIds.addAll(Sets.difference(visitedIds, incompleteIds));
+    }
+
+    Stream<Finding> streamSuspects() {
+      return suspectPages.values().stream().flatMap(result -> result.getFindingsList().stream());
     }
 
     /**
@@ -141,8 +170,10 @@ public final class Fsck {
      */
     void findRenamedSuspects(Set<Finding> confirmed) throws IOException {
       SetMultimap<String, Long> versionsByObjectKey = HashMultimap.create();
-      suspectPages.values().stream()
-          .flatMap(result -> result.getFindingsList().stream())
+      // A rename queues the copy again.
+      Predicate<Finding> survivesRename = finding -> finding.getKind() != Finding.Kind.STALLED_COPY;
+      streamSuspects()
+          .filter(survivesRename)
           .forEach(
               finding -> versionsByObjectKey.put(finding.getObjectKey(), finding.getVersion()));
       versionsByObjectKey.removeAll("");
@@ -155,7 +186,8 @@ public final class Fsck {
       checkPages(/* skipsEntries= */ false);
       Predicate<Finding> isRenamed =
           finding ->
-              versionsByObjectKey.containsKey(finding.getObjectKey())
+              survivesRename.test(finding)
+                  && versionsByObjectKey.containsKey(finding.getObjectKey())
                   && !versionsByObjectKey.containsEntry(
                       finding.getObjectKey(), finding.getVersion());
       suspectPages.replaceAll(

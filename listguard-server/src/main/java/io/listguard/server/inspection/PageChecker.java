@@ -31,6 +31,7 @@ import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.SnapshotPinner;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
@@ -73,7 +74,8 @@ public record PageChecker(
     StoreFilter filter,
     HiddenObjectRegistry hiddenObjects,
     DirectChanges directChanges,
-    ConcurrencyLimiter directoryLimiter) {
+    ConcurrencyLimiter directoryLimiter,
+    SnapshotPinner pinner) {
   private static final int PAGE_SIZE = 1024;
 
   /** Returns an empty result if the directory is no longer under the request's path. */
@@ -82,8 +84,7 @@ public record PageChecker(
     var result =
         CheckResult.newBuilder().setRecheckDelayMillis(config.getVisibilityDelay().toMillis());
     var storeKeys = new StoreKeyCheck(probe, filter, hiddenObjects.finder(), request, result);
-    return index
-        .takeTimestamp()
+    return selectTimestamp(request)
         .thenCompose(
             timestamp ->
                 locatePage(request, root, timestamp)
@@ -107,6 +108,18 @@ public record PageChecker(
                               : completedFuture(null);
                         }))
         .thenApply(unused -> result.build());
+  }
+
+  private CompletableFuture<Long> selectTimestamp(CheckRequest request) {
+    long snapshot = request.getSnapshotTimestamp();
+    CompletableFuture<Long> now = index.takeTimestamp();
+    return snapshot == 0 || request.getSkipsEntries() || request.getFindingsToRepairCount() > 0
+        ? now
+        : now.thenCompose(
+            current ->
+                pinner
+                    .renewPin(snapshot)
+                    .thenApply(unused -> request.getStorePage() ? current : snapshot));
   }
 
   /** The names come first, because the parent links that lead from an id may be broken. */

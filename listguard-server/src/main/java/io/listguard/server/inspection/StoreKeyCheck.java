@@ -42,6 +42,7 @@ record StoreKeyCheck(
         .clearStorePage()
         .clearCursor()
         .clearIdle()
+        .clearSnapshotTimestamp()
         .clearSkipsEntries()
         .clearFindingsToRepair();
   }

@@ -39,6 +39,7 @@ import io.listguard.server.importer.ImportScanner;
 import io.listguard.server.importer.Importer;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.SnapshotPinner;
 import io.listguard.server.inspection.BacklogCounter;
 import io.listguard.server.inspection.BacklogSampler;
 import io.listguard.server.inspection.DisplacedObjectFinder;
@@ -165,7 +166,8 @@ public final class Reconciler implements AutoCloseable {
             filter,
             hiddenObjects,
             directChanges,
-            directoryLimiter);
+            directoryLimiter,
+            new SnapshotPinner(index));
     backlogCounter = new BacklogCounter(scheduler, config, rowKeys, rowFinder, views, probe);
     this.isLeader = isLeader;
     leases = listener.leases;

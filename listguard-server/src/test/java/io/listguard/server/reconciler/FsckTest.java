@@ -16,7 +16,6 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.testing.SimulatedCluster;
-import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -264,7 +263,6 @@ class FsckTest {
   }
 
   @Test
-  @KnownIssue(id = "tools-b 4", failure = "the findings with a rename in each pass")
   void findingSurvivesARenameOfItsFileInEachPass() throws IOException {
     fixture.createDirectory("/z");
     fixture.putFile("/z/missing", "m");
@@ -287,8 +285,93 @@ class FsckTest {
     Fsck.Report report =
         new Fsck(connection, delay -> {}, progress -> {}).checkSubtree("/", /* repair= */ false);
 
-    assertThat(report.findings().keySet())
+    assertThat(report.unconfirmedFindings())
         .as("the findings with a rename in each pass")
+        .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
+  }
+
+  @Test
+  void healthyFileThatIsRenamedAtEveryRequestIsNoFinding() throws IOException {
+    fixture.createDirectory("/z");
+    fixture.putFile("/z/file", "f");
+    fixture.awaitIdle("/");
+    List<String> paths = new ArrayList<>(List.of("/z/file", "/file", "/z/other"));
+    Fsck.Connection connection =
+        request -> {
+          if (request.hasCheck()) {
+            fixture.renamePath(paths.get(0), paths.get(1));
+            Collections.rotate(paths, -1);
+          }
+          return fixture.sendOverlay(request.toBuilder());
+        };
+
+    Fsck.Report report =
+        new Fsck(connection, fixture.world::runFor, progress -> {})
+            .checkSubtree("/", /* repair= */ false);
+
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.unconfirmedFindings()).isEmpty();
+  }
+
+  @Test
+  void directoryThatLeavesTheSubtreeDuringTheFirstPassIsChecked() throws IOException {
+    List.of("/z", "/z/d").forEach(fixture::createDirectory);
+    fixture.putFile("/z/d/missing", "m");
+    fixture.bucket.deleteObject(fixture.explainPath("/z/d/missing").getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    var pageCount = new AtomicInteger();
+    Fsck.Connection connection =
+        request -> {
+          if (request.getCheck().getIndexedNamesCount() == 0 || pageCount.getAndIncrement() > 0) {
+            return fixture.sendOverlay(request.toBuilder());
+          }
+          fixture.renamePath("/z/d", "/d");
+          var response = fixture.sendOverlay(request.toBuilder());
+          fixture.renamePath("/d", "/z/d");
+          return response;
+        };
+
+    Fsck.Report report =
+        new Fsck(connection, delay -> {}, progress -> {}).checkSubtree("/z", /* repair= */ false);
+
+    assertThat(report.findings().keySet())
+        .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
+  }
+
+  /** The second pass lasts longer than the history's retention. */
+  @ParameterizedTest
+  @CsvSource({"/z/d/missing,/missing", "/z/d,/d"})
+  void findingSurvivesRenamesPastBothPasses(String deepPath, String shallowPath)
+      throws IOException {
+    List.of("/z", "/z/d").forEach(fixture::createDirectory);
+    fixture.putFile("/z/d/missing", "m");
+    fixture.bucket.deleteObject(fixture.explainPath("/z/d/missing").getObjectKey());
+    fixture.world.runFor(ReconcilerFixture.LAG);
+    var passCount = new AtomicInteger();
+    var renameCount = new AtomicInteger();
+    Fsck.Connection connection =
+        request -> {
+          CheckRequest page = request.getCheck();
+          if (request.hasCheck() && page.getDirectoryId() == 0 && !page.getStoreOnly()) {
+            if (passCount.incrementAndGet() == 2) {
+              fixture.renamePath(shallowPath, deepPath);
+            }
+          } else if (page.getIndexedNamesList().equals(List.of("z"))
+              && renameCount.get() < Math.min(passCount.get(), 2)) {
+            renameCount.incrementAndGet();
+            fixture.renamePath(deepPath, shallowPath);
+          }
+          var response = fixture.sendOverlay(request.toBuilder());
+          if (passCount.get() == 2 && page.getDirectoryId() != 0 && !page.getStorePage()) {
+            fixture.world.runFor(Duration.ofMinutes(2));
+          }
+          return response;
+        };
+
+    Fsck.Report report =
+        new Fsck(connection, delay -> {}, progress -> {}).checkSubtree("/", /* repair= */ false);
+
+    assertThat(report.findings().keySet())
         .anyMatch(finding -> finding.getKind() == Finding.Kind.MISSING_OBJECT);
   }
 
