@@ -1,5 +1,6 @@
 package io.listguard.server.namespace;
 
+import com.google.common.math.LongMath;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
@@ -16,6 +17,7 @@ import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -203,7 +205,19 @@ public final class NamespaceService {
                         response.getCutoffEpochSecond(),
                         replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
                     .thenApply(
-                        second -> second == 0 ? response : updateReturnDelay(response, second)));
+                        second ->
+                            second == 0
+                                ? response
+                                : updateReturnDelay(
+                                    response, second + getHedgeMarginSeconds(replyTimeout))));
+  }
+
+  /**
+   * A reply timeout is two thirds of the client's remaining time, so that of a later attempt ends
+   * up to a third of {@code replyTimeout} later.
+   */
+  private static long getHedgeMarginSeconds(Duration replyTimeout) {
+    return LongMath.divide(replyTimeout.dividedBy(3).toMillis(), 1000, RoundingMode.CEILING);
   }
 
   /** Makes the client return after {@code cutoffSecond} too. */

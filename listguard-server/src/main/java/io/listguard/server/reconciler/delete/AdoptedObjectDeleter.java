@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStoreException;
@@ -28,6 +29,7 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.reconciler.copy.FallbackCopier;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,7 +52,7 @@ import java.util.function.Function;
  * time.
  *
  * <p>Invariant: the store rejects each of these DELETEs once the call has returned. It is signed
- * until the reply's timeout, and a client whose reply has timed out returns after that.
+ * until the reply's timeout, and a client whose attempt has timed out or failed returns after that.
  */
 public record AdoptedObjectDeleter(
     WorkRecorder recorder,
@@ -66,9 +68,6 @@ public record AdoptedObjectDeleter(
 
   /** A deadline is rounded down to a second. */
   private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
-
-  /** Covers {@link #DEADLINE_MARGIN}, and the later timeouts of a request's hedged attempts. */
-  private static final int RETURN_MARGIN_SECONDS = 3;
 
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishDeletes}. */
   public CompletableFuture<Long> deleteObjects(
@@ -99,11 +98,10 @@ public record AdoptedObjectDeleter(
       return completedFuture(0L);
     }
     if (timeout.isNegative()) {
-      return completedFuture(getReturnSecond());
+      return completedFuture(getReturnSecond(Duration.ZERO));
     }
     var deletion = new Deletion(recorder.scheduler().nanoTime() + timeout.toNanos());
-    completeWithin(
-        timeout,
+    CompletableFuture<Void> work =
         CompletableFuture.allOf(
             Futures.runAll(
                 keysByDirectory.entrySet(),
@@ -112,14 +110,20 @@ public record AdoptedObjectDeleter(
                 prefixes,
                 prefix ->
                     subtrees.scanSubtree(
-                        prefix, cutoffSecond, deletion.reply::isDone, deletion::deletePage))),
-        deletion.reply);
+                        prefix, cutoffSecond, deletion.reply::isDone, deletion::deletePage)));
+    completeWithin(timeout, work, deletion.reply);
+    // After a failure, another attempt of the request may send DELETEs until its timeout.
     return deletion.reply.thenApply(
-        unused -> deletion.getRemainingTime().isZero() ? getReturnSecond() : 0);
+        unused ->
+            work.isCompletedExceptionally() || deletion.getRemainingTime().isZero()
+                ? getReturnSecond(deletion.getRemainingTime())
+                : 0);
   }
 
-  private long getReturnSecond() {
-    return copier.clock().estimateTime().latestSecond() + RETURN_MARGIN_SECONDS;
+  private long getReturnSecond(Duration remainingTime) {
+    return copier.clock().estimateTime().latestSecond()
+        + LongMath.divide(
+            remainingTime.plus(DEADLINE_MARGIN).toMillis(), 1000, RoundingMode.CEILING);
   }
 
   /** Completes {@code result} normally when {@code work} has ended, or after {@code timeout}. */
