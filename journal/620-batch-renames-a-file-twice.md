@@ -6,8 +6,19 @@
 
 **Fix.** A rename also counts if its source is the destination of an earlier one that does.
 
-**What remains.** Another call that renames the file on from such a directory, between the first call's commit and its read of the destination, has the same effect.
-
 **Test.** `FallbackCopyTest.batchThatRenamesAFileTwiceCopiesIt` failed before the fix.
 
 **Cost.** None that matters: one set of paths for each batch.
+
+## The same with two calls
+
+**Bug.** Found by reading, and reproduced in a simulated cluster. Another call renamed the file on, between the first call's commit and its read of the destination.
+The first call then made no copy and returned without its delay, so the file took the bytes that the producer wrote after the return.
+
+**Fix.** If a destination holds a tombstone, the first call also reads that slot just before the tombstone's timestamp, and copies what it finds.
+
+**What remains.** The copy is still missing if, within that same interval, the name is also used again or its directory is deleted. That was not run.
+
+**Test.** Both cases of `FallbackCopyTest.renameCopiesAFileThatAnotherCallMovesBeforeItsReply` failed before the fix.
+
+**Cost.** One more index read in that race, and in a batch that renames a file twice.

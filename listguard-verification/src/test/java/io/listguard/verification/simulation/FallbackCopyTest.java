@@ -17,6 +17,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.server.index.proto.SequencerRequest;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.testing.KnownIssue;
@@ -464,6 +465,25 @@ class FallbackCopyTest {
     bucket.putObject("staging/day/part", "second job");
 
     assertConvergesTo(Map.of("work/second", "first", "staging/day/part", "second job"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/staging, work/second/day/part", "/staging/day/part, work/second"})
+  void renameCopiesAFileThatAnotherCallMovesBeforeItsReply(String source, String newKey) {
+    world.await(client.createDirectoriesAsync("/work"));
+    importRoot();
+    MessageGates.Gate gate =
+        deployment.gates.delayNext(
+            MessageGates.Message.ofKind(SequencerRequest.BodyCase.COMMIT).toReply());
+    CompletableFuture<Void> firstRename = client.renameAsync(source, "/work/first");
+    world.runFor(Duration.ofMillis(200));
+    renamePath("/work/first", "/work/second");
+    assertThat(gate.hasMessages()).isTrue();
+    gate.releaseMessages();
+    world.await(firstRename);
+    bucket.putObject("staging/day/part", "second job");
+
+    assertConvergesTo(Map.of(newKey, "first", "staging/day/part", "second job"));
   }
 
   private void rewriteWithMetadata() {

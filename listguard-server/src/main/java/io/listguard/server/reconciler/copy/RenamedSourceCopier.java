@@ -3,6 +3,7 @@ package io.listguard.server.reconciler.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
@@ -12,7 +13,9 @@ import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
@@ -21,6 +24,7 @@ import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
@@ -30,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -189,9 +194,42 @@ public record RenamedSourceCopier(
           .readDirectory(directoryId, names)
           .thenComposeAsync(
               view ->
-                  view.map(live -> visitSlots(live, /* listedPrefix= */ null))
+                  view.map(
+                          live ->
+                              CompletableFuture.allOf(
+                                  visitSlots(live, /* listedPrefix= */ null),
+                                  visitRemovedEntries(live)))
                       .orElse(completedFuture(null)),
               recorder.scheduler());
+    }
+
+    /**
+     * Visits what each tombstone of {@code view} has replaced. Another call may have renamed it on
+     * since this one's commit, and makes no copy if that directory has no direct writers.
+     */
+    private CompletableFuture<Void> visitRemovedEntries(DirectoryView view) {
+      return Futures.runAll(
+          Multimaps.index(
+                  Maps.filterValues(view.slots(), Slot::hasTombstone).keySet(),
+                  name -> view.getSlot(name).getVersion())
+              .asMap()
+              .entrySet(),
+          removed ->
+              Futures.recover(
+                      views.readSlots(view.directory(), removed.getValue(), removed.getKey() - 1),
+                      RequestException.class,
+                      failure -> {
+                        if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+                          throw failure;
+                        }
+                        return completedFuture(Optional.<DirectoryView>empty());
+                      })
+                  .thenComposeAsync(
+                      earlier ->
+                          earlier
+                              .map(found -> visitSlots(found, /* listedPrefix= */ null))
+                              .orElse(completedFuture(null)),
+                      recorder.scheduler()));
     }
 
     /** {@code listedPrefix} is a prefix whose objects an ancestor's listing has covered. */
