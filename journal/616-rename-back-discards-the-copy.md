@@ -26,6 +26,19 @@ Another independent tester (a model) found them on real processes.
 | review-g 1 | After a rollback of the file and then of its parent, the file took the later bytes or vanished. | The first return's check trusted a LIST from within L of the second. It now waits until the last rename has settled. | `checkOfAnEarlierReturnTrustsNoStaleListing` |
 | review-g 2 | A file whose entry missed an overwrite was unreadable after a rollback and a third rename. | The overwrite's copy had the first rename's date, and the last one's was required. The first now suffices. | `overwriteThatTheEntryMissesSurvivesARollbackAndARename` |
 | review-g 3 | Reads of a returned file waited for its restore. | The client asked for no fallback copy of a file at its own key. It now does, at one more request for each failed read. | `returnedFileIsReadBeforeItsRestore` |
-| review-g 4 | A returned file got the metadata of a write of the same bytes. | The check accepted the ETag. It now goes by the date. Until the restore, about 3 L, the later metadata still shows. | `returnedFileTakesNoAttributeOfAWriteOfItsBytesInBetween` |
+| review-g 4 | A returned file got the metadata of a write of the same bytes. | The check accepted the ETag. It now goes by the date. | `returnedFileTakesNoAttributeOfAWriteOfItsBytesInBetween` |
 
 Each test failed before its fix.
+
+## The metadata before the restore
+
+The rest of review-g 4: until its restore, about 3 L, the returned file still showed the later write's metadata.
+
+**Cause.** A reader of attributes asked for a fallback copy only if the file's object was at another key than its path.
+
+**Fix.** It always asks. If the key has a fallback copy, the node reads the path's entry and chooses the copy as the reconciler does.
+The copy is not used if the store lists a later write that is a version of the file, such as one after the return.
+
+**Test.** The three cases of `FallbackCopyTest.returnedFileShowsItsOwnAttributesAtOnce` failed before the fix. Two more tests, which passed before too, require the attributes of a write after the return, and of a new file at the old key.
+
+**Cost.** One more index request for each read of the attributes of a producer's file, so for each HeadObject and GetObject of one through the gateway. Clients of earlier releases do not ask.

@@ -102,9 +102,10 @@ public final class OpenFile {
 
   /**
    * A producer may have written the same bytes, with other attributes, at a renamed file's old key.
+   * Only the index knows whether a file at its own key was renamed away and back.
    */
   private CompletableFuture<Void> preferFallback(FileEntry file) {
-    return isStaged(file) || file.getObjectKey().equals(path.toKey())
+    return isStaged(file)
         ? completedFuture(null)
         : findFallback(file, /* ofCopy= */ false, /* readsAttributes= */ true)
             .thenAccept(found -> found.ifPresent(copy -> location = copy));

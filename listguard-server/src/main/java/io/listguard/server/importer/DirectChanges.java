@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FallbackObject;
 import io.listguard.protocol.wire.FallbackRequest;
@@ -39,6 +40,8 @@ import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.KeyAbsence;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreTime;
@@ -46,6 +49,7 @@ import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +58,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -449,7 +454,11 @@ public record DirectChanges(
   }
 
   /** Returns another object with the bytes of the version that a reader has not found. */
-  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(FallbackRequest request) {
+  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(
+      FallbackRequest request, PathResolver paths) {
+    if (request.getReadsAttributes()) {
+      return findAttributeSource(request, paths).thenApply(DirectChanges::toFallbackObject);
+    }
     if (request.getFileEtag().isEmpty()) {
       return findFallbackCopy(request);
     }
@@ -491,28 +500,106 @@ public record DirectChanges(
                         .thenApply(
                             shown ->
                                 found.filter(
-                                    copy ->
-                                        shown.isEmpty()
-                                            || !supersedes(
-                                                shown.get(), copy, request.getReadsAttributes()))))
-        .thenApply(
-            found ->
-                found.map(
-                    copy ->
-                        FallbackObject.newBuilder()
-                            .setObjectKey(copy.getStagingKey())
-                            .setObjectEtag(copy.getStagingEtag())
-                            .build()));
+                                    copy -> shown.isEmpty() || !supersedes(shown.get(), copy))))
+        .thenApply(DirectChanges::toFallbackObject);
   }
 
-  private static boolean supersedes(
-      ObjectSummary object, FallbackCopy copy, boolean readsAttributes) {
+  private static Optional<FallbackObject> toFallbackObject(Optional<FallbackCopy> found) {
+    return found.map(
+        copy ->
+            FallbackObject.newBuilder()
+                .setObjectKey(copy.getStagingKey())
+                .setObjectEtag(copy.getStagingEtag())
+                .build());
+  }
+
+  private static boolean supersedes(ObjectSummary object, FallbackCopy copy) {
+    return !object.etag().equals(copy.getSourceEtag())
+        && isLaterVersion(object, copy)
+        && object.lastModified().getEpochSecond() <= copy.getCutoffEpochSecond();
+  }
+
+  private static boolean isLaterVersion(ObjectSummary object, FallbackCopy copy) {
     long second = object.lastModified().getEpochSecond();
-    boolean isLaterVersion =
-        object.etag().equals(copy.getSourceEtag())
-            ? readsAttributes && second > copy.getSourceEpochSecond()
-            : second >= copy.getSourceEpochSecond();
-    return isLaterVersion && second <= copy.getCutoffEpochSecond();
+    return object.etag().equals(copy.getSourceEtag())
+        ? second > copy.getSourceEpochSecond()
+        : second >= copy.getSourceEpochSecond();
+  }
+
+  /**
+   * Returns the fallback copy that has the attributes of a renamed file, also if it is back at its
+   * key. That key may have a write of the same bytes that is no version of the file.
+   */
+  private CompletableFuture<Optional<FallbackCopy>> findAttributeSource(
+      FallbackRequest request, PathResolver paths) {
+    String key = request.getObjectKey();
+    NamespacePath path = NamespacePath.parse(request.getPath());
+    return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
+        .findCopies(List.of(key))
+        .thenCompose(
+            rows -> {
+              List<FallbackCopy> copies =
+                  rows.get(key).stream()
+                      .filter(copy -> copy.getSourceEtag().equals(request.getObjectEtag()))
+                      .toList();
+              return copies.isEmpty()
+                  ? CompletableFuture.completedFuture(Optional.empty())
+                  : index
+                      .takeTimestamp()
+                      .thenCompose(timestamp -> paths.locate(path, timestamp))
+                      .thenCompose(
+                          location ->
+                              selectAttributeSource(
+                                  key, key.equals(path.toKey()), location, copies));
+            });
+  }
+
+  private CompletableFuture<Optional<FallbackCopy>> selectAttributeSource(
+      String key, boolean atKey, Location location, List<FallbackCopy> copies) {
+    if (location instanceof Location.File file
+        && file.slot().getEntry().getFile().getObjectKey().equals(key)) {
+      Entry entry = file.slot().getEntry();
+      long renameSecond = file.position().parent().getRenameSecond(entry);
+      KeyAbsence absence = KeyAbsence.find(file.position(), entry);
+      return removeIfSuperseded(
+          FallbackCopies.selectForFile(copies, entry, renameSecond, absence),
+          second -> (atKey || second <= renameSecond) && !absence.contains(second));
+    }
+    boolean renamed =
+        !atKey
+            || (location instanceof Location.Unindexed unindexed
+                && unindexed.boundary().parent().getCutoffSecond() != StoreRecords.NO_CUTOFF);
+    // A file without an entry has the version that its directory's first rename covers.
+    Optional<FallbackCopy> firstCopy =
+        copies.stream()
+            .filter(unused -> renamed)
+            .max(
+                Comparator.comparingLong(FallbackCopy::getSourceEpochSecond)
+                    .thenComparingLong(copy -> -copy.getCutoffEpochSecond()));
+    long cutoffSecond = firstCopy.map(FallbackCopy::getCutoffEpochSecond).orElse(0L);
+    return removeIfSuperseded(firstCopy, second -> second <= cutoffSecond);
+  }
+
+  /**
+   * Returns nothing if the store lists a later version of the file than {@code found}.
+   *
+   * @param isFileVersion tests the store's date of a write at the source key
+   */
+  private CompletableFuture<Optional<FallbackCopy>> removeIfSuperseded(
+      Optional<FallbackCopy> found, LongPredicate isFileVersion) {
+    if (found.isEmpty()) {
+      return CompletableFuture.completedFuture(found);
+    }
+    FallbackCopy copy = found.get();
+    return probe
+        .findObject(copy.getSourceKey())
+        .thenApply(
+            shown ->
+                shown.isPresent()
+                        && isLaterVersion(shown.get(), copy)
+                        && isFileVersion.test(shown.get().lastModified().getEpochSecond())
+                    ? Optional.empty()
+                    : found);
   }
 
   /**

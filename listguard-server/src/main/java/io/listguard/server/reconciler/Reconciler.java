@@ -475,7 +475,7 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(unused -> response);
       case FIND_FALLBACK ->
           directChanges
-              .findFallbackObject(request.getFindFallback())
+              .findFallbackObject(request.getFindFallback(), namespace.getPaths())
               .thenApply(found -> found.map(response::setFallbackObject).orElse(response));
       case GET_HIDDEN_OBJECTS ->
           hiddenObjects

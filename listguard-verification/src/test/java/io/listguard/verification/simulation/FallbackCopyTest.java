@@ -573,14 +573,86 @@ class FallbackCopyTest {
     assertThat(world.await(file.readMetadata()).userMetadata()).isEmpty();
   }
 
-  @Test
-  @KnownIssue(id = "review-g 4", failure = "the metadata after the return")
-  void returnedFileShowsItsOwnAttributesAtOnce() {
-    renameAwayAndBack("/staging/day/part", this::rewriteWithMetadata);
-    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+  private Map<String, String> readUserMetadata(String path) {
+    return world.await(world.await(client.openAsync(path)).readMetadata()).userMetadata();
+  }
 
-    assertThat(world.await(file.readMetadata()).userMetadata())
-        .as("the metadata after the return")
-        .isEmpty();
+  private Map<String, String> readStoredMetadata(String key) {
+    assertThat(bucket.getContents()).containsKey(key);
+    return bucket.awaitRequest(store -> store.headObject(key)).metadata().userMetadata();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/staging, 0", "/staging/day/part, 0", "/staging/day/part, 8"})
+  void returnedFileShowsItsOwnAttributesAtOnce(String path, int listLagSeconds) {
+    bucket.getControl().configure(Map.of("simulator.list-lag", listLagSeconds + "s"));
+    renameAwayAndBack(path, this::rewriteWithMetadata);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(readUserMetadata("/staging/day/part")).isEmpty();
+      world.runFor(LAG.dividedBy(2));
+    }
+  }
+
+  @Test
+  void returnedFileShowsTheAttributesOfAWriteAfterItsReturn() {
+    renameAwayAndBack("/staging/day/part", () -> {});
+    rewriteWithMetadata();
+
+    assertThat(readUserMetadata("/staging/day/part")).containsEntry("job", "second");
+  }
+
+  @Test
+  void newFileAtAnOldKeyShowsNoAttributeOfTheRenamedFile() {
+    renamePath("/staging/day/part", "/_temporary");
+    rewriteWithMetadata();
+    world.runFor(LAG.multipliedBy(16));
+    renamePath("/_temporary", "/output");
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readUserMetadata("/staging/day/part")).containsEntry("job", "second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, /staging, third/day/part",
+    "false, /staging/day/part, third",
+    "true, /staging, third/day/part",
+    "true, /staging/day/part, third"
+  })
+  void rewriteOfTheSameBytesSurvivesARollbackAndARename(
+      boolean imported, String path, String newKey) {
+    if (imported) {
+      importRoot();
+    }
+    renameAwayAndBack(path, this::rewriteWithMetadata);
+    world.runFor(Duration.ofSeconds(2));
+    renamePath(path, "/third");
+    Map<String, String> earlyMetadata = readUserMetadata("/" + newKey);
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readStoredMetadata("staging/day/part")).containsEntry("job", "second");
+    assertThat(readStoredMetadata(newKey)).doesNotContainKey("job");
+    assertThat(earlyMetadata).isEmpty();
+  }
+
+  @Test
+  void rewriteOfTheSameBytesAfterTheRestoreStartedSurvivesARename() {
+    renameAwayAndBack("/staging/day/part", () -> changeOldKey(/* overwritten= */ false));
+    var restoreStarted = new CompletableFuture<Void>();
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("copyObject")) {
+            restoreStarted.complete(null);
+          }
+        });
+    world.await(restoreStarted);
+    world.runFor(Duration.ofSeconds(2));
+    rewriteWithMetadata();
+    renamePath("/staging", "/third");
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readStoredMetadata("staging/day/part")).containsEntry("job", "second");
+    assertThat(listFiles("/")).containsExactly("third/day/part");
   }
 }

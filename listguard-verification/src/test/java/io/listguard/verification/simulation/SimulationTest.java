@@ -2,7 +2,6 @@ package io.listguard.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.listguard.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,7 +57,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 5", failure = "written directly to 'a/f' at 416.383")
   void rewriteOfTheSameBytesSurvivesARenameBack() {
     Simulation.Report report = Simulation.runSeed(50147);
 

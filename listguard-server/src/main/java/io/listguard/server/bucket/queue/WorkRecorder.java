@@ -28,6 +28,7 @@ import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.KeyAbsence;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.RenameDates;
@@ -332,14 +333,30 @@ public record WorkRecorder(
 
   /**
    * Returns the versions that the copy of {@code file} preserves. A copy from a natural key has the
-   * attributes of its latest version, so an identical one from before the rename counts too.
+   * attributes of its latest version, so an identical one from before the rename counts too, unless
+   * it was written while the file was away, or only a rename after the copy's start covers it.
+   *
+   * @param copyStartSecond the store's clock before the copy's first request, or 0
    */
-  public static ReleasedVersions getCopiedVersions(Entry file, IndexedDirectory parent) {
-    boolean natural = StagingKeys.isNaturalKey(file.getFile().getObjectKey());
-    return ReleasedVersions.newBuilder()
-        .setEpochSecond(
-            Math.max(StoreView.getObjectSecond(file), natural ? parent.getRenameSecond(file) : 0))
-        .build();
+  public static ReleasedVersions getCopiedVersions(
+      Entry file, Position position, long copyStartSecond) {
+    long objectSecond = StoreView.getObjectSecond(file);
+    if (!StagingKeys.isNaturalKey(file.getFile().getObjectKey())) {
+      return ReleasedVersions.newBuilder().setEpochSecond(objectSecond).build();
+    }
+    long renameSecond = position.parent().getRenameSecond(file);
+    var versions =
+        ReleasedVersions.newBuilder().setEpochSecond(Math.max(objectSecond, renameSecond));
+    KeyAbsence absence = KeyAbsence.find(position, file);
+    // A copy starts only after the date of its rename has settled.
+    boolean renamedAfterCopy = copyStartSecond != 0 && renameSecond >= copyStartSecond;
+    long keptEndSecond = renamedAfterCopy ? renameSecond : absence.endSecond();
+    if (keptEndSecond != 0) {
+      versions
+          .setKeptStartEpochSecond(Math.max(objectSecond, absence.startSecond()))
+          .setKeptEndEpochSecond(keptEndSecond);
+    }
+    return versions.build();
   }
 
   /** Releases the objects of {@code files}, in one row for each partition and parent prefix. */

@@ -122,7 +122,12 @@ public record FallbackCopies(RowFinder rows) {
                         && !absence.contains(copy.getSourceEpochSecond())))
         .max(
             Comparator.comparingLong(FallbackCopy::getSourceEpochSecond)
-                .thenComparing(matchesEntry::test));
+                .thenComparing(matchesEntry::test)
+                // A later rename's copy may have read a write of the same bytes from the absence.
+                .thenComparing(
+                    copy ->
+                        absence.startSecond() != 0
+                            && copy.getCutoffEpochSecond() == absence.startSecond()));
   }
 
   /** Returns the preserved version as a listing of its natural key showed it. */

@@ -18,6 +18,7 @@ import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.namespace.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -150,7 +151,11 @@ public record ClaimFinisher(
         sources.put(
             slot,
             new WorkRecorder.ReleasedFile(
-                entry.getFile(), WorkRecorder.getCopiedVersions(entry, view.directory())));
+                entry.getFile(),
+                WorkRecorder.getCopiedVersions(
+                    entry,
+                    new Position(view.directory(), write.getName()),
+                    observed.settled().claim().getStartEpochSecond())));
       }
       if (marker || StagingKeys.isStagingKey(key)) {
         recorder.addSlotTask(transaction, slot, Duration.ZERO);

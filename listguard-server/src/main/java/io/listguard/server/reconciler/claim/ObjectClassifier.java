@@ -95,6 +95,10 @@ public record ObjectClassifier(ReconcilerConfig config, StoreProbe probe) {
     if (claim.hasWrite() ? predatesWrite(claim, second) : second > getLatestOwnSecond(claim)) {
       return completedFuture(ObjectState.FOREIGN);
     }
+    if (second > claim.getVersions().getKeptStartEpochSecond()
+        && second <= claim.getVersions().getKeptEndEpochSecond()) {
+      return completedFuture(ObjectState.FOREIGN);
+    }
     if (isEmptyMarker(claim, object) || object.etag().equals(claim.getEtag())) {
       return completedFuture(ObjectState.EXPECTED);
     }
