@@ -14,3 +14,7 @@ Every call ends within 10 s, no attempt follows, and the next create succeeds. T
 It has no sockets, threads or real nodes, so it does not explain the failures on a saturated machine. Those depend on the machine's speed, and have no deterministic test.
 
 An expected-failure test was considered again. A simulated task takes no time, so a simulated node cannot saturate. With a cost for each task, the chosen cost would decide whether 6,000 calls meet their timeout, which is an assertion of speed.
+
+The same holds for K49. Slowing every step by a factor is equivalent to dividing the timeout by it, and a call must fail at its timeout (P54). So every implementation fails at some factor,
+and a test that only a better one passes must pick a factor between the two, which asserts a speed. What does not depend on a factor is that a retried call commits at last.
+`LockTimeoutTest` checks that, and its open case is K23.
