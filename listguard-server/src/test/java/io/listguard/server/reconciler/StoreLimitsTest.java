@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs that follow from what a store can tell or do. */
 class StoreLimitsTest {
@@ -70,21 +72,60 @@ class StoreLimitsTest {
     assertLengtheningRenameConverges();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"d/archived", "d/day/archived"})
+  void blockedRenameHidesNoLaterWriteUnderItsOldPath(String archivedKey) {
+    renameArchivedObject(archivedKey);
+    bucket.putObject("d/day/later", "content");
+    fixture.world.runFor(LAG.multipliedBy(30));
+
+    assertThat(fixture.listKeys())
+        .as("the write under the old path")
+        .filteredOn(key -> key.startsWith("d/"))
+        .containsExactly("d/", "d/day/", "d/day/later");
+    fixture.deletePath("/d");
+    fixture.world.runFor(LAG.multipliedBy(30));
+    assertThat(bucket.getContents()).containsKey(archivedKey).doesNotContainKey("d/day/later");
+    assertThat(fixture.listKeys()).noneMatch(key -> key.startsWith("d/"));
+    fixture.deletePath("/renamed");
+    fixture.assertConvergesTo(Map.of());
+  }
+
   @Test
   @KnownIssue(id = "simulation 4", failure = "the write under the old path")
-  void blockedRenameHidesNoLaterWriteUnderItsOldPath() {
-    bucket.getControl().configure(Map.of(SimulatorSettings.ARCHIVE_CLASSES.key(), "GLACIER"));
-    bucket.putObject(
-        "d/archived",
-        "content",
-        ObjectMetadata.EMPTY.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER")));
+  void blockedRenameHidesNoLaterWriteUnderTheNameOfADeletedFile() {
+    renameArchivedObject("d/archived");
+    fixture.putFile("/d", "content");
+    fixture.deletePath("/d");
     fixture.world.runFor(LAG);
-    fixture.renamePath("/d", "/renamed");
-    fixture.world.runFor(LAG.multipliedBy(2));
     bucket.putObject("d/day/later", "content");
     fixture.world.runFor(LAG.multipliedBy(30));
 
     assertThat(fixture.listKeys()).as("the write under the old path").contains("d/day/later");
+  }
+
+  @Test
+  void writeThatABlockedRenameHidesHasNotConverged() {
+    renameArchivedObject("d/archived");
+    bucket.putObject("d/day/later", "content");
+    for (int i = 0; i < 30; i++) {
+      fixture.world.runFor(LAG);
+      if (fixture.getBacklog("/d/day/later").getConverged()) {
+        assertThat(fixture.listKeys()).as("the converged write").contains("d/day/later");
+      }
+    }
+  }
+
+  private void renameArchivedObject(String key) {
+    bucket.getControl().configure(Map.of(SimulatorSettings.ARCHIVE_CLASSES.key(), "GLACIER"));
+    bucket.putObject(
+        key,
+        "content",
+        ObjectMetadata.EMPTY.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER")));
+    bucket.putObject("d/", "");
+    fixture.world.runFor(LAG);
+    fixture.renamePath("/d", "/renamed");
+    fixture.world.runFor(LAG.multipliedBy(2));
   }
 
   private void assertLengtheningRenameConverges() {

@@ -68,8 +68,19 @@ public record Pruner(
       DirectoryView view, List<PendingSlot> tasks, ChangeBatch changes) {
     return findPrunable(
             view, Lists.transform(tasks, task -> createTombstone(view, task.name(), task)), changes)
-        .thenAccept(
-            verified -> verified.forEach(tombstone -> removeTombstone(view, tombstone, changes)));
+        .thenCompose(
+            verified -> {
+              Set<String> remainingNames =
+                  new LinkedHashSet<>(Lists.transform(tasks, PendingSlot::name));
+              for (Tombstone tombstone : verified) {
+                removeTombstone(view, tombstone, changes);
+                remainingNames.remove(ReconcilerKeys.getLastName(tombstone.key()));
+              }
+              var splitter =
+                  new TombstoneSplitter(recorder, rowFinder, clock, retainedTombstones, filter);
+              return Futures.runAll(
+                  remainingNames, name -> splitter.splitIfBlocked(view, name, changes));
+            });
   }
 
   /**
