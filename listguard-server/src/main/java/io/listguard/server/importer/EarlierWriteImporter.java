@@ -2,7 +2,6 @@ package io.listguard.server.importer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
@@ -27,6 +26,7 @@ import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.EarlierWriteTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RetainedTombstones;
@@ -65,8 +65,8 @@ import java.util.stream.Stream;
  * an ownership row or a retained tombstone, or a pending prefix lock or purge is about to give it
  * one. They are read in the order in which an object passes through them.
  *
- * <p>If the directory has been renamed once since, the files are added under its new path. It has
- * had only those two paths, so a removal within it has left its tombstone under one of them.
+ * <p>If the directory has been renamed since, the files are added under its new path. The task has
+ * all its paths, and a removal within it has left its tombstone under one of them.
  */
 final class EarlierWriteImporter {
   private final ImportScanner scanner;
@@ -76,6 +76,7 @@ final class EarlierWriteImporter {
   private final ReconcilerKeys rowKeys;
   private final StoredRow row;
   private final ImportTask task;
+  private final List<String> pathPrefixes;
 
   /** That of the objects. */
   private final String prefix;
@@ -95,7 +96,8 @@ final class EarlierWriteImporter {
     rowFinder = scanner.rowFinder();
     rowKeys = scanner.rowKeys();
     task = row.parse(ImportTask.parser());
-    prefix = task.hasSource() ? task.getSource().getPrefix() : task.getPrefix();
+    pathPrefixes = EarlierWriteTasks.getPrefixes(task);
+    prefix = pathPrefixes.get(0);
     lastSecond =
         task.getCutoffEpochSecond() == 0
             ? task.getRequestEpochSecond()
@@ -151,7 +153,7 @@ final class EarlierWriteImporter {
         && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)
         && KeySightings.isPath(key)
         && StoreProbe.isWithinKeyLimit(toCurrentKey(key))
-        && Stream.of(key, toCurrentKey(key))
+        && getKeyHistory(key).stream()
             .flatMap(
                 form -> NamespacePath.parse("/" + form).getParent().getParent().getNames().stream())
             .noneMatch(WorkRecorder::isTemporaryName);
@@ -160,6 +162,11 @@ final class EarlierWriteImporter {
   /** Returns the key, or prefix, that {@code key} has in the namespace. */
   private String toCurrentKey(String key) {
     return task.getPrefix() + key.substring(prefix.length());
+  }
+
+  /** Returns the keys, or prefixes, that {@code key} has had in the namespace. */
+  private List<String> getKeyHistory(String key) {
+    return Lists.transform(pathPrefixes, path -> path + key.substring(prefix.length()));
   }
 
   private CompletableFuture<List<ObjectSummary>> removeHidden(Collection<ObjectSummary> objects) {
@@ -175,10 +182,8 @@ final class EarlierWriteImporter {
     for (ObjectSummary object : objects) {
       ReconcilerKeys.getDirectoryPrefixes(object.key()).stream()
           .filter(parent -> parent.length() > prefix.length())
-          .forEach(
-              parent ->
-                  List.of(parent, toCurrentKey(parent)).forEach(form -> covered.put(form, object)));
-      List.of(object.key(), toCurrentKey(object.key())).forEach(form -> covered.put(form, object));
+          .forEach(parent -> getKeyHistory(parent).forEach(form -> covered.put(form, object)));
+      getKeyHistory(object.key()).forEach(form -> covered.put(form, object));
     }
     var retained = new RetainedTombstones(index, rowFinder);
     return retained
@@ -242,8 +247,7 @@ final class EarlierWriteImporter {
     }
 
     CompletableFuture<Void> run() {
-      return Futures.runAll(
-              ImmutableSet.of(parentPrefix, parentPath.toPrefix()), this::requireNoPendingRemoval)
+      return Futures.runAll(getKeyHistory(parentPrefix), this::requireNoPendingRemoval)
           .thenCompose(unused -> rowFinder.findOwned(keys))
           .thenAccept(owned -> ownedKeys.addAll(owned.keySet()))
           .thenCompose(unused -> requireNoLaterDelete())
@@ -282,7 +286,7 @@ final class EarlierWriteImporter {
     private CompletableFuture<Void> requireNoLaterDelete() {
       List<RowAddress> addresses =
           keys.stream()
-              .flatMap(key -> Stream.of(key, toCurrentKey(key)).distinct())
+              .flatMap(key -> getKeyHistory(key).stream())
               .flatMap(
                   key ->
                       Stream.of(

@@ -205,7 +205,9 @@ public record BacklogCounter(
           ImportTask task = row.parse(ImportTask.parser());
           yield List.of(
               new Item(
-                  completedFuture(overlaps(task.getPrefix())),
+                  completedFuture(
+                      overlaps(task.getPrefix())
+                          || (task.hasSource() && overlaps(task.getSource().getPrefix()))),
                   DeferredImports.describeProblem(task, rowFinder.index().getLatestTimestamp())));
         }
         case MOVED_DIRECTORIES, DELETED_DIRECTORIES ->

@@ -21,7 +21,9 @@ import io.listguard.server.index.proto.Removal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class MutationPlanner {
   private final Scheduler scheduler;
   private final NamespaceListener listener;
   private final Index index;
+  private final PathResolver paths;
   private final Transaction transaction;
   private final MutationInputs inputs;
   private final long timestamp;
@@ -43,7 +46,7 @@ final class MutationPlanner {
   private final ProtectedPaths protectedPaths;
   private final Set<Long> movedDirectoryIds = new HashSet<>();
   private final List<NamespacePath> removedDirectories = new ArrayList<>();
-  private final List<NamespaceChange.Moved> movesFromMerged = new ArrayList<>();
+  private final Map<Long, NamespaceChange.Moved> directoryMoves = new LinkedHashMap<>();
   private final List<String> sourceKeys = new ArrayList<>();
   private final List<String> destinationKeys = new ArrayList<>();
 
@@ -57,6 +60,7 @@ final class MutationPlanner {
     this.scheduler = scheduler;
     this.listener = listener;
     this.index = namespace.getIndex();
+    this.paths = namespace.getPaths();
     this.transaction = transaction;
     this.steps = steps;
     this.protectedPaths = namespace.getProtectedPaths();
@@ -147,7 +151,8 @@ final class MutationPlanner {
       return deleteEmptiedDirectory(inputs.getPosition(step.target().path()), step.request());
     }
     deleteAndRename();
-    return Futures.runAll(movesFromMerged, moved -> listener.moveImport(transaction, moved))
+    return listener
+        .moveImports(transaction, directoryMoves.values(), paths)
         .thenApply(unused -> MutationResponse.getDefaultInstance());
   }
 
@@ -344,8 +349,12 @@ final class MutationPlanner {
     inputs.setEntry(destination, moved);
     var change = new NamespaceChange.Moved(source, destination, moved, removal);
     listener.recordChange(transaction, change);
-    if (entry.hasDirectory() && inputs.showsDirectWrites(source.parent())) {
-      movesFromMerged.add(change);
+    if (entry.hasDirectory()) {
+      directoryMoves.merge(
+          entry.getDirectory().getDirectoryId(),
+          change,
+          (first, last) ->
+              new NamespaceChange.Moved(first.source(), destination, moved, first.removal()));
     }
     recordHiddenPrefix(destination, moved);
     String suffix = entry.hasDirectory() ? "/" : "";

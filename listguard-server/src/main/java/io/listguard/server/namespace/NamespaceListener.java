@@ -5,6 +5,7 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.server.index.coordinator.Transaction;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,10 +29,13 @@ public interface NamespaceListener extends StoreRecords {
   void recordChange(Transaction transaction, NamespaceChange change);
 
   /**
-   * Makes the pending import of a {@link NamespaceChange.PrefixHidden} follow its directory, which
-   * {@code moved} takes out of a merged one. Concurrent calls synchronize on {@code transaction}.
+   * Makes the pending import of each {@link NamespaceChange.PrefixHidden} follow the renames at,
+   * above and below its directory.
+   *
+   * @param moves one for each directory, from its path before {@code transaction} to that after it
    */
-  default CompletableFuture<Void> moveImport(Transaction transaction, NamespaceChange.Moved moved) {
+  default CompletableFuture<Void> moveImports(
+      Transaction transaction, Collection<NamespaceChange.Moved> moves, PathResolver paths) {
     return CompletableFuture.completedFuture(null);
   }
 

@@ -27,6 +27,7 @@ import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
+import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
@@ -35,6 +36,7 @@ import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +97,9 @@ public final class ReconcilerListener implements NamespaceListener {
   }
 
   @Override
-  public CompletableFuture<Void> moveImport(Transaction transaction, NamespaceChange.Moved moved) {
-    return new RenamedImports(recorder, retained).moveImport(transaction, moved);
+  public CompletableFuture<Void> moveImports(
+      Transaction transaction, Collection<NamespaceChange.Moved> moves, PathResolver paths) {
+    return new RenamedImports(recorder, retained, paths, moves).moveImports(transaction);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.listguard.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Direct writes just before a call starts, or just after it has returned. */
@@ -229,7 +231,6 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
   void earlierWriteFollowsTwoRenamesOfANewDirectory() {
     bucket.putObject("staging/day/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
@@ -237,6 +238,128 @@ class AdjacentDirectWriteTest {
     world.await(client.renameAsync("/output", "/archive"));
 
     assertThat(listFilesWhenIdle()).as("the earlier write").contains("archive/direct");
+  }
+
+  /** Each argument has a list of renames, and then the directory that gets the write. */
+  @ParameterizedTest
+  @CsvSource({
+    "staging>output, output/day/hour",
+    "staging/day/hour>output, output",
+    "staging/day/hour>staging/day/night, staging/day/night",
+    "staging/day>output output>staging/day, staging/day/hour",
+    "staging/day>staging/night staging>output, output/night/hour",
+    "staging/day>output output/hour>archive archive>result, result",
+    "staging/day/hour>staging/day/night staging/day>output, output/night"
+  })
+  void earlierWriteFollowsEveryRenameAboveIt(String renames, String directory) {
+    bucket.putObject("staging/day/hour/direct", "second job");
+    world.await(client.createDirectoriesAsync("/staging/day/hour"));
+    for (String rename : renames.split(" ", -1)) {
+      String[] paths = rename.split(">", -1);
+      world.await(client.renameAsync("/" + paths[0], "/" + paths[1]));
+    }
+
+    assertEarlierWriteIsOnlyAt(directory + "/direct");
+  }
+
+  @Test
+  void earlierWriteFollowsTheRenamesOfABatch() {
+    bucket.putObject("staging/day/hour/direct", "second job");
+    world.await(client.createDirectoriesAsync("/staging/day/hour"));
+    world.await(
+        client.applyAsync(
+            new Batch()
+                .rename("/staging", "/output", /* overwrite= */ false)
+                .rename("/staging/day/hour", "/archive", /* overwrite= */ false)
+                .rename("/archive", "/result", /* overwrite= */ false)));
+
+    assertEarlierWriteIsOnlyAt("result/direct");
+  }
+
+  private void assertEarlierWriteIsOnlyAt(String key) {
+    assertThat(listFilesWhenIdle())
+        .as("the earlier write")
+        .filteredOn(listed -> listed.endsWith("/direct"))
+        .containsExactly(key);
+    assertThat(Maps.filterValues(bucket.getContents(), "second job"::equals)).containsOnlyKeys(key);
+  }
+
+  /** The tombstone of the file is due before the import, or is purged with its directory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedNewDirectoryShowsNoEarlierWriteAtTheKeyOfADeletedFile(boolean deletesParent) {
+    bucket.putObject("staging/day/hour/file", "second job");
+    world.await(client.createDirectoriesAsync("/staging/day/hour"));
+    world.await(client.putAsync("/staging/day/hour/file", new byte[1], CreateOptions.EXCLUSIVE));
+    world.await(client.deleteAsync("/staging/day/hour/file", DeleteMode.FILE));
+    world.runFor(Duration.ofSeconds(5));
+    world.await(client.renameAsync("/staging/day", "/output"));
+    if (deletesParent) {
+      world.await(client.deleteAsync("/output/hour", DeleteMode.FILE_OR_EMPTY_DIRECTORY));
+    }
+
+    assertThat(listFilesWhenIdle()).as("files after the delete").containsExactly("staging/first");
+  }
+
+  @Test
+  void earlierWriteThatWasDeletedAtAnIntermediatePathStaysDeleted() {
+    Stream.of("kept", "file", "file-tree/file")
+        .forEach(name -> bucket.putObject("staging/day/hour/" + name, "second job"));
+    world.await(client.createDirectoriesAsync("/staging/day/hour"));
+    world.await(client.renameAsync("/staging/day/hour", "/staging/day/night"));
+    deleteUnlisted("/staging/day/night/file");
+    world.await(client.renameAsync("/staging/day/night", "/output"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("output/kept", "staging/first");
+  }
+
+  @Test
+  void renameOfARecreatedSubdirectoryShowsNoEarlierWrite() {
+    bucket.putObject("staging/day/hour/file", "second job");
+    world.await(client.createDirectoriesAsync("/staging/day/hour"));
+    world.await(client.deleteAsync("/staging/day/hour", DeleteMode.RECURSIVE));
+    world.await(client.renameAsync("/staging/day", "/output"));
+    world.await(client.createDirectoryAsync("/output/hour"));
+    world.await(client.renameAsync("/output/hour", "/archive"));
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void earlierWriteFollowsTenRenames() {
+    bucket.putObject("staging/day/0/direct", "second job");
+    world.await(client.createDirectoriesAsync("/staging/day/0"));
+    for (int i = 0; i < 10; i++) {
+      world.await(client.renameAsync("/staging/day/" + i, "/staging/day/" + (i + 1)));
+    }
+
+    assertEarlierWriteIsOnlyAt("staging/day/10/direct");
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (d)", failure = "the overwritten earlier write")
+  void earlierWriteThatIsOverwrittenBeforeItsImportIsListed() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    bucket.putObject("staging/day/direct", "third job");
+
+    assertThat(listFilesWhenIdle())
+        .as("the overwritten earlier write")
+        .contains("staging/day/direct");
+  }
+
+  @Test
+  void importedEarlierWriteFollowsADirectOverwrite() {
+    bucket.putObject("staging/day/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(LAG);
+    bucket.putObject("staging/day/direct", "third job");
+    world.runFor(LAG.multipliedBy(30));
+
+    assertThat(world.await(client.listAsync("/staging/day", ListOptions.RECURSIVE)))
+        .map(ListingEntry::length)
+        .containsExactly((long) "third job".length());
   }
 
   /** The last delays surround the adoption, which follows the rename by about 11 s. */

@@ -14,6 +14,7 @@ import io.listguard.server.bucket.queue.SubtreeWalker.Progress;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.EarlierWriteTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RetainedTombstones;
@@ -156,23 +157,40 @@ public record DirectoryPurger(
 
   /**
    * The prefix of a directory that was deleted as empty shows again, so its deletes must outlive
-   * it. Those from before its last rename were of other keys.
+   * it. Those from before its last rename were of other keys, and matter only to an import that has
+   * followed that rename.
    */
   private CompletableFuture<Void> retainFiles(DirectoryTask task, List<NamedSlot> tombstones) {
     Map<String, Long> seconds = new LinkedHashMap<>();
+    Map<String, Long> renamedSeconds = new LinkedHashMap<>();
     if (Removals.isNonRecursive(task.getRemoval())) {
       long renameSecond = task.getRenameEpochSecondsList().stream().reduce(0L, Math::max);
       for (NamedSlot named : tombstones) {
         Removal removal = named.getSlot().getRemoval();
         long second = removal.getLatestEpochSecond();
         // A directory's tombstone may have replaced that of a file.
-        if (Removals.isDated(removal)
-            && second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS >= renameSecond) {
-          seconds.put(task.getPrefix() + named.getName(), Math.max(second, renameSecond));
+        if (Removals.isDated(removal)) {
+          String key = task.getPrefix() + named.getName();
+          if (second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS >= renameSecond) {
+            seconds.put(key, Math.max(second, renameSecond));
+          } else {
+            renamedSeconds.put(key, second);
+          }
         }
       }
     }
-    return retainedTombstones.retainAtPath(seconds);
+    if (renamedSeconds.isEmpty()) {
+      return retainedTombstones.retainAtPath(seconds);
+    }
+    return new EarlierWriteTasks(rowFinder)
+        .mayHaveRenamedImport(task.getPrefix())
+        .thenCompose(
+            importing -> {
+              if (importing) {
+                seconds.putAll(renamedSeconds);
+              }
+              return retainedTombstones.retainAtPath(seconds);
+            });
   }
 
   private void purgeMarker(Transaction transaction, StoredRow marker, DirectoryTask task) {

@@ -17,6 +17,7 @@ import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
+import io.listguard.server.bucket.rows.EarlierWriteTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RetainedTombstones;
@@ -122,6 +123,8 @@ public record Pruner(
     // The objects under a locked prefix may belong to another directory.
     return rowFinder
         .isPrefixLocked(prefix)
+        .thenCombine(
+            new EarlierWriteTasks(rowFinder).hasRenamedImport(view.prefix()), Boolean::logicalOr)
         .thenCompose(locked -> findUnreferenced(locked ? List.of() : tombstones))
         .thenCompose(unreferenced -> findUnlisted(prefix, unreferenced, changes))
         .thenCompose(

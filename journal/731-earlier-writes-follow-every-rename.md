@@ -1,0 +1,25 @@
+# K11 (c): A second rename left an earlier write hidden
+
+It was the remainder of entry 520. A producer's write that preceded its new directory stayed hidden at its key after two renames of that directory, or a rename of an ancestor or of the write's subdirectory.
+
+**Cause.** Only the first rename of the directory itself, out of a merged one, moved its pending import.
+
+**Fix.** Each rename of a directory reads the pending imports at, above and below its source. It moves those at and below it, and adds one for its part of each import above it.
+An import lists every path that its directory has had, and a tombstone under any of them excludes an object. [Entry 730](730-renamed-import-added-a-deleted-file.md) keeps those tombstones.
+
+| option | why it lost |
+| --- | --- |
+| Let the rename wait for the import. | Within L, a new directory with an earlier write looks like one without. So every job that commits a new directory would wait L. Not built. |
+| Follow any number of renames. | A loop of n renames of one subdirectory to new names would carry n imports with up to n paths each. An import is dropped at its tenth path. |
+
+**Tests.** In `AdjacentDirectWriteTest`, `earlierWriteFollowsTwoRenamesOfANewDirectory`, the seven cases of `earlierWriteFollowsEveryRenameAboveIt`, `earlierWriteFollowsTheRenamesOfABatch` and
+`earlierWriteThatWasDeletedAtAnIntermediatePathStaysDeleted` failed without the fix. `renameOfARecreatedSubdirectoryShowsNoEarlierWrite` passed before too, and guards the new code.
+
+**Cost.** Two reads in partition 0 for each call that renames a directory outside a temporary one. For each import that it affects, a path lookup, up to two rows there, and one LIST later. None was timed.
+
+**What remains.** The object stays hidden, and `fsck` names it, in these cases. No fix was attempted for the last three.
+
+- Its directory gets a tenth path before the import. `earlierWriteFollowsTenRenames` is expected to fail.
+- The directory passes through a temporary directory, where a recursive delete leaves no retained tombstone.
+- The rename reads the imports just before a concurrent creation or rename commits one. A transaction has no condition on a range of rows.
+- The object is a directory marker.
