@@ -3,6 +3,7 @@ package io.listguard.server.namespace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Ints;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class PathLengthCheck {
   private static final int PAGES_PER_GROWTH_BYTE = 2;
   private static final int PAGE_SIZE = 256;
+  private static final int MIN_PAGE_COUNT = 16;
   private static final int MAX_PAGE_COUNT = 256;
 
   private record PendingPage(long directoryId, int keyBytes, String startAfter) {}
@@ -44,7 +46,8 @@ final class PathLengthCheck {
       if (step instanceof MutationStep.Move move) {
         int growth = getKeyBytes(move.destination().path()) - getKeyBytes(move.source().path());
         if (growth > 0) {
-          int maxPageCount = Math.min(MAX_PAGE_COUNT, growth * PAGES_PER_GROWTH_BYTE);
+          int maxPageCount =
+              Ints.constrainToRange(growth * PAGES_PER_GROWTH_BYTE, MIN_PAGE_COUNT, MAX_PAGE_COUNT);
           checked =
               checked.thenCompose(
                   unused ->

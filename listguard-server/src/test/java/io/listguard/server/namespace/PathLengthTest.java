@@ -7,11 +7,15 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.server.namespace.LargeBatchTest.Services;
 import io.listguard.server.testing.NamespaceFixture;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames that nest a tree until its deepest path exceeds the limit. */
 class PathLengthTest extends NamespaceFixture<Services> {
+  private static final String REFUSAL = "the refusal of the rename";
+
   private final SimulatedCluster<Services> cluster = LargeBatchTest.createPassiveCluster(world);
 
   PathLengthTest() {
@@ -22,6 +26,32 @@ class PathLengthTest extends NamespaceFixture<Services> {
   @ValueSource(ints = {10, 100, 1000})
   void renamePastTheKeyLimitIsRefused(int nameLength) {
     assertThat(nestPastLimit(nameLength)).hasMessageContaining("longer than 1024 bytes");
+  }
+
+  @Test
+  void renameOfASmallTreeByOneByteIsRefused() {
+    assertLongKeyIsFoundBeside(7);
+  }
+
+  @Test
+  @KnownIssue(id = "K35", failure = REFUSAL)
+  void renameOfALargeTreeByOneByteIsRefused() {
+    assertLongKeyIsFoundBeside(300);
+  }
+
+  /** The key of 1,024 bytes is under the shortest name, whose directory is read last. */
+  private void assertLongKeyIsFoundBeside(int directoryCount) {
+    createDirectory("/tree");
+    createDirectory("/tree/a");
+    createDirectory("/tree/a/" + "n".repeat(NamespacePath.MAX_KEY_BYTES - "tree/a/".length()));
+    for (int i = 0; i < directoryCount; i++) {
+      createDirectory("/tree/day=" + i);
+    }
+
+    assertThat(catchThrowable(() -> renamePath("/tree", "/tree2")))
+        .as(REFUSAL)
+        .isNotNull()
+        .hasMessageContaining("longer than 1024 bytes");
   }
 
   private Throwable nestPastLimit(int nameLength) {
