@@ -36,11 +36,8 @@ A direct overwrite of such a file may show too, which the model first missed in 
 
 `earlierWriteFollowsTheRenameOfANewDirectory` and the five cases of `renamedNewDirectoryShowsNoEarlierWriteThatWasDeleted` failed without it. It costs a read in partition 0 for each directory that is renamed out of a merged one.
 
-**What remains.** An object stays hidden and reported if, before its import, its directory is renamed twice, an ancestor or a subdirectory is renamed, or it is deleted recursively. So does a directory marker.
-
-- After a delete, hidden is the right answer. The object only stays in the bucket, and deleting it would destroy bytes that no listing ever showed to the caller.
-- To follow every rename, each rename of any directory would have to find the pending imports at, above and below it. That was not built.
-  `AdjacentDirectWriteTest.earlierWriteFollowsTwoRenamesOfANewDirectory` is expected to fail.
+**What remains.** [Entry 731](731-earlier-writes-follow-every-rename.md) covers the other renames. An object stays hidden and reported if its directory is deleted recursively before its import.
+That is the right answer. The object only stays in the bucket, and deleting it would destroy bytes that no listing ever showed to the caller.
 
 **What it broke.** P25 hides every write that follows the creation, and one of the first 2 s was listed. The simulation's model and `verify faults` had been changed to allow that.
 
