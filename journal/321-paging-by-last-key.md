@@ -22,7 +22,7 @@ Independent testers (models) named the first two from reading. Each was then rep
 A file that is outside the prefix at one page's snapshot, and returns before the key, is omitted. That is right for that snapshot. Refusing it would also refuse a new listing after any rename within one page.
 
 **Tests.** `GatewayListingIT.fileThatLeavesThePrefixAndReturnsAfterLaterPagesIsNotListedTwice`, and in `MutationGuardTest` `renameAcrossAnOldPageEndIsDetected`, `pageEndIsProtectedForHoursAndThenExpires`
-and `renameOfTheLastListedFileOutOfThePrefixCrossesNoPageEnd`, failed without the fix. So did a version of `manyRenamesElsewhereCrossNoPageEnd` with 50,600 renames. That is too slow for the build, so the test writes their rows directly.
+and `renameOfTheLastListedFileOutOfThePrefixCrossesNoPageEnd`, failed without the fix. So did a version of `manyRenamesElsewhereCrossNoPageEnd` with 50,600 renames. That is too slow for the build, so the test writes their rows directly. The earlier code has no such rows. With its defect planted again (a read of all renames that fails above 10,000), that test failed, and no other of its class.
 
 An independent tester (a model) found that a gateway of 7cc3334 refused a token with the new flag in a third field (review-f 3). The flag is now inside the index's token. The first test above checks the token's form, and failed without that.
 

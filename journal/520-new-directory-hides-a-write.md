@@ -45,5 +45,5 @@ That is the right answer. The object only stays in the bucket, and deleting it w
 - **Missing parents.** A wait after each creation would use up the call's timeout, and delay its commit. So the client goes on at once, and waits only before it returns. Its concurrent calls under that directory wait with it.
 - **Test.** The seven cases of `newDirectoryHidesAWriteThatFollowsItsCreation`, whose client has a timeout of 2 s, failed without the fix.
 - **A bug of that fix (review-f 1, 2).** An independent tester (a model) found that a gateway's rename waited between the creation of its destination's parent and the rename itself.
-  The empty parent was listed meanwhile, and a concurrent delete could remove it until the rename got 503. The wait now follows the rename. `renameIntoANewDirectoryPrecedesItsReturnDelay` tests the new call, so it could not be run without the fix.
+  The empty parent was listed meanwhile, and a concurrent delete could remove it until the rename got 503. The wait now follows the rename. `renameIntoANewDirectoryPrecedesItsReturnDelay` failed when the new call was changed to wait between the two steps, as the gateway had. It does not check that the gateway uses that call.
 - **Cost.** About 3 s for a call that creates a directory in a merged one, or renames one into it. That includes each top-level directory until `/` is imported. Older clients and gateways do not wait.
