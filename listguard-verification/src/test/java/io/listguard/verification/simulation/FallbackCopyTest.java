@@ -441,6 +441,19 @@ class FallbackCopyTest {
         .containsEntry("staging/day/part", overwritten ? "second job" : "first");
   }
 
+  /** The producer's write has the file's key, and G9 forbids its removal. */
+  @Test
+  @KnownIssue(id = "K25", failure = "the staging objects")
+  void returnedFileLeavesItsStagingKeyAfterAWriteInBetween() {
+    renameAwayAndBack("/staging/day/part", () -> changeOldKey(/* overwritten= */ true));
+    world.runFor(LAG.multipliedBy(40));
+
+    assertThat(bucket.getContents()).containsValues("first", "second job");
+    assertThat(bucket.getContents().keySet())
+        .as("the staging objects")
+        .noneMatch(key -> key.startsWith(".listguard/staging/"));
+  }
+
   @Test
   void tenthRenameTakesNoWriteThatFollowedTheFirst() {
     importRoot();
