@@ -382,7 +382,15 @@ final class NamespaceClient {
   private CompletableFuture<Response> resolveAndApply(
       Mutation mutation, boolean createParents, long deadline) {
     List<NamespacePath> parents = mutation.getParents();
-    return resolveThroughCache(parents, createParents, deadline)
+    CompletableFuture<List<ResolvedDirectory>> resolution =
+        resolveThroughCache(parents, createParents, deadline);
+    return Calls.recover(
+            resolution,
+            ErrorCode.PERMISSION_DENIED,
+            () ->
+                createParents || mutation.getRemovedPaths().isEmpty()
+                    ? resolution
+                    : reportRefusal(mutation, deadline).thenCompose(unused -> resolution))
         .thenCompose(
             resolved ->
                 Futures.recover(
@@ -395,6 +403,19 @@ final class NamespaceClient {
                       parents.forEach(parent -> handles.removeSubtree(parent.toString()));
                       return resolveAndApply(mutation, createParents, deadline);
                     }));
+  }
+
+  /**
+   * Sends {@code mutation} unbound, so that the audit log has its refusal. A token that may not
+   * resolve a parent has no write right under it. Never fails.
+   */
+  private CompletableFuture<Void> reportRefusal(Mutation mutation, long deadline) {
+    return sender
+        .send(
+            Request.newBuilder()
+                .setMutation(mutation.bind(RequestId.getDefaultInstance(), List.of())),
+            RetryPolicy.forRead(deadline))
+        .handle((reply, failure) -> null);
   }
 
   private static boolean isStaleBinding(ErrorCode code) {

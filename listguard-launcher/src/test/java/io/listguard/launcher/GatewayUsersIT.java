@@ -247,6 +247,24 @@ class GatewayUsersIT {
                     .doesNotContain("/audit/once"));
   }
 
+  @Test
+  void auditLogIncludesCallsThatLackTheWriteRight() throws IOException {
+    putObject(fixture.gateway(), "refused/file");
+    Principal.Builder reader = describeUser(31, Right.RIGHT_READ, "/");
+    try (var client =
+        connectToIndex(sendAdmin(AdminRequest.newBuilder().setCreateToken(reader)).getToken())) {
+      assertThatThrownBy(() -> client.delete("/refused/file", DeleteMode.FILE))
+          .hasMessageContaining("no write right");
+      assertThatThrownBy(() -> client.rename("/refused/file", "/refused/other"))
+          .hasMessageContaining("no write right");
+    }
+
+    assertThat(readAuditLogs())
+        .containsPattern("user-31.*PERMISSION_DENIED.*delete.*/refused/file")
+        .containsPattern("user-31.*PERMISSION_DENIED.*rename.*/refused/file.*/refused/other");
+    assertThat(fixture.client().lookup("/refused/file").isDirectory()).isFalse();
+  }
+
   private static String readAuditLogs() throws IOException {
     var lines = new StringBuilder();
     for (ClusterProcess node : fixture.cluster().getProcesses(ProcessRole.INDEX)) {

@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.testing.KnownIssue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,29 @@ final class RequestRecorderTest {
 
       assertThat(Files.readString(directory.resolve("audit-0.jsonl")).lines().count())
           .isEqualTo(DELETE_COUNT);
+    }
+  }
+
+  @Test
+  @KnownIssue(id = "tools-d 4", failure = "reply without an audit line")
+  void deleteIsNotAcknowledgedWithoutItsAuditLine(@TempDir Path directory) throws IOException {
+    Files.createSymbolicLink(directory.resolve("audit-0.jsonl"), Path.of("/dev/full"));
+    var request = Request.newBuilder();
+    request.getMutationBuilder().setDelete(Delete.getDefaultInstance());
+
+    try (var auditLog = new AuditLog(directory, 1 << 30)) {
+      boolean acknowledged =
+          new RequestRecorder(
+                  new SimpleMeterRegistry(),
+                  auditLog,
+                  new HotDirectories(new SimulatedScheduler(1)),
+                  (principal, unused) ->
+                      completedFuture(RpcMessage.of(Response.getDefaultInstance())))
+              .handle(Principal.getDefaultInstance(), RpcMessage.of(request.build()))
+              .handle((reply, failure) -> failure == null && !reply.message().hasFailure())
+              .join();
+
+      assertThat(acknowledged).as("reply without an audit line").isFalse();
     }
   }
 }
