@@ -69,7 +69,7 @@ final class RequestGuard {
     arrival =
         timeBeforeStall != null
             ? completedFuture(new Arrival(timeBeforeStall, /* exact= */ false))
-            : index
+            : stalls
                 .takeTimestamp()
                 .thenApply(
                     time -> {

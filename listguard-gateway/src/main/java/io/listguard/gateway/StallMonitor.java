@@ -5,6 +5,7 @@ import io.listguard.client.transport.RequestSender.ClusterTime;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,11 @@ final class StallMonitor {
   void startTimers() {
     runTick();
     refreshKnownTime();
+  }
+
+  /** Uses the gateway's own token, so that a user's missing right fails the audited mutation. */
+  CompletableFuture<ClusterTime> takeTimestamp() {
+    return index.takeTimestamp();
   }
 
   private void runTick() {

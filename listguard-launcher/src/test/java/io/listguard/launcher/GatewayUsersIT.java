@@ -258,8 +258,14 @@ class GatewayUsersIT {
       assertThatThrownBy(() -> client.rename("/refused/file", "/refused/other"))
           .hasMessageContaining("no write right");
     }
+    try (S3Client user = createUser(describeUser(32, Right.RIGHT_READ, "/"))) {
+      assertThatThrownBy(
+              () -> user.deleteObject(call -> call.bucket(fixture.bucket()).key("refused/file")))
+          .hasMessageContaining("no write right");
+    }
 
     assertThat(readAuditLogs())
+        .containsPattern("user-32.*PERMISSION_DENIED.*delete.*/refused/file")
         .containsPattern("user-31.*PERMISSION_DENIED.*delete.*/refused/file")
         .containsPattern("user-31.*PERMISSION_DENIED.*rename.*/refused/file.*/refused/other");
     assertThat(fixture.client().lookup("/refused/file").isDirectory()).isFalse();
