@@ -30,6 +30,4 @@ ID: K2. Found by: the journal (entries 180 and 366).
   Without the fixes, `two_drivers`, `new_columns`, `hive_format`, `purged` and `nested_table` each lost their table. `custom_location` was not run against the earlier drop.
   The check of the entry is skipped where Spark drops first, because a token that may write only the table's directory cannot create another table.
   The cost is up to two more metastore changes for each overwrite, and on Spark 3.5 a replacement of the getter of the active session's settings.
-- **What remains.** Spark still drops first in the cases that docs/using/spark.md lists. A committer that is not atomic would mix the old files with the new ones, and Hive's command creates its entry before it writes.
-  A refusal would break programs that the manual of 7cc3334 describes. Entry 543 has the attempt for other committers.
-  Nothing was built for Hive format: its insert reads the shared catalog instead of the wrapper, and its command makes no catalog call that marks its success. `ConcurrentSparkJobsIT.failedSaveAsTableOfAnotherCommitterKeepsTheOldTable` and `failedSaveAsTableInHiveFormatKeepsTheOldTable` are expected to fail.
+- **What remains.** Entry 750 covers Hive format and other committers, and lists the cases where Spark still drops first.

@@ -1,4 +1,4 @@
-# A failed overwrite with the stock committer loses the old files (open)
+# A failed overwrite with the stock committer lost the old files
 
 ID: K13. Found by: the manual's own limits.
 
@@ -7,7 +7,13 @@ ID: K13. Found by: the manual's own limits.
 - **Attempt, undone.** Version 1 publishes nothing before its job commit, so the default protocol ran the deletes there. A failed job then kept its table.
   An independent tester (a model) found three regressions (review-d 1, 2 and 4). The job deleted the children of a protected directory, because it never deleted the directory itself.
   It deleted the side files that it had written straight to its output. It failed if its output was a file. The first two lose data in a successful job, which is worse than the bug.
-- **Not built.** Recording the old children at the start, and deferring only for an unprotected directory. Version 2 and unknown committers publish during the job, so deferring their deletes would show old and new rows together.
-  Making version 1 the default of an unknown engine was rejected from reading: its jobs may share `_temporary/0`, where one job's cleanup deletes another's committed tasks without an error.
-  Hive moves a table's files itself, after the committer has ended (connectors 7).
-- **Test.** `ConcurrentSparkJobsIT.failedOverwriteWithVersion2KeepsTheOldFiles` is expected to fail.
+- **Fix.** At the job setup, `DirectoryBackup` renames the whole directory, and puts it inside a new directory of that name. The commit deletes it. The abort deletes the job's own files, and moves the old ones back in one batch.
+  So a protection refuses the job, a side file is written after the move, and an output that is a file is deleted as before. A job that fails in a shuffle stage has moved nothing.
+  The backup is inside the output so that a concurrent delete or overwrite takes it along. Otherwise a failed job would bring deleted files back.
+- **Test.** `ConcurrentSparkJobsIT` (`stock_path`, `stock_custom_location`). Without the fix, each failed job left no rows.
+- **Cost.** Two listings of the old directory, and the reconciler may copy its files to their backup keys. The job fails if a file appears in its output between Spark's delete and the job setup.
+  A rollback omits a producer's objects that the store does not list yet directly in that directory.
+- **What remains.** After a killed driver, a failed job commit, or another job's commit, the old files stay in the backup. An append and a partition overwrite leave the same kind of files, and only the first permits a rollback.
+  `ConcurrentSparkJobsIT.failedStockOverwriteBesideAnAppendKeepsTheOldRows` is expected to fail. docs/using/spark.md lists the jobs whose old files are still deleted first.
+- **Not built.** Making version 1 the default of an unknown engine was rejected from reading: its jobs may share `_temporary/0`, where one job's cleanup deletes another's committed tasks without an error.
+  Hive moves a table's files itself, after the committer has ended (connectors 7), so an insert in Hive format is still not atomic.

@@ -289,13 +289,22 @@ public class ListGuardFileSystem extends FileSystem {
           : RenameResult.PATH_NOT_FOUND;
     }
     try {
-      renameExactly(source, destination, /* overwrite= */ false);
+      renameExactly(source, destination, isPartitionCaseChange(source, destination));
       return RenameResult.RENAMED;
     } catch (FileAlreadyExistsException e) {
       return RenameResult.DESTINATION_EXISTS;
     } catch (FileNotFoundException | ParentNotDirectoryException e) {
       return RenameResult.PATH_NOT_FOUND;
     }
+  }
+
+  /**
+   * Spark restores the case of a renamed partition's column by creating {@code Day=1} and renaming
+   * {@code day=1} to it. A move into that empty directory would hide the partition's rows.
+   */
+  private static boolean isPartitionCaseChange(String source, String destination) {
+    return source.equalsIgnoreCase(destination)
+        && CallStack.hasCaller("org.apache.spark.sql.hive.HiveExternalCatalog");
   }
 
   private void renameExactly(String source, String destination, boolean overwrite)

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.listguard.client.Batch;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.hadoop.commit.RedefinitionMarker;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
@@ -59,6 +62,27 @@ class AtomicCommitterIT {
         AtomicCommitterFactory.class.getName());
     driver = createAttempt(0, 0);
     driver.committer().setupJob(driver.context());
+  }
+
+  @Test
+  void insertThatPassedItsCheckBeforeARedefinitionPublishesNothing() throws IOException {
+    fileSystem.mkdirs(table);
+    var marker = new RedefinitionMarker(fileSystem, table);
+    TaskAttemptContext context = driver.context();
+    var insert =
+        new AtomicCommitter(table, context, "insert") {
+          @Override
+          protected void checkPlannedCommit(Batch batch) throws IOException {
+            marker.guardInsert(getJobDirectory(), batch);
+            marker.blockInserts(parent + "/staged-overwrite");
+          }
+        };
+    insert.setupJob(context);
+
+    assertThatIOException()
+        .isThrownBy(() -> insert.commitJob(context))
+        .withMessageContaining("is redefining the table");
+    assertThat(CommitterJob.listFiles(parent + "/table")).isEmpty();
   }
 
   @Test

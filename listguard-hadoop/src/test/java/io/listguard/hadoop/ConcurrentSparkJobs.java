@@ -1,6 +1,7 @@
 package io.listguard.hadoop;
 
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.hadoop.spark.AtomicCommitProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
@@ -15,9 +16,15 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SQLContext;
+import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
+import org.apache.spark.sql.execution.datasources.json.JsonFileFormat;
+import org.apache.spark.sql.sources.BaseRelation;
+import org.apache.spark.sql.sources.CreatableRelationProvider;
+import org.apache.spark.sql.types.DataType;
 import scala.Option;
 import scala.collection.immutable.Map$;
 
@@ -53,6 +60,13 @@ public final class ConcurrentSparkJobs {
       program.overwriteTableAtItsCustomLocation();
       program.changeTablesDuringInserts();
       program.changePartitionsDuringInserts();
+      program.insertBeforeNewEntry();
+      program.changeDefinitionsDuringInserts();
+      program.insertLongPartitionName();
+      program.overwriteTableAfterReset();
+      program.dropTableBeforeNewEntry();
+      program.overwriteTablesWithStockCommitter();
+      program.overwritePathsWithStockCommitter();
       program.runKnownIssues();
     } finally {
       spark.stop();
@@ -298,7 +312,7 @@ public final class ConcurrentSparkJobs {
     runAlone(() -> createWriter("new", "1,2", "overwrite").option("path", path).saveAsTable(table));
   }
 
-  private void runKnownIssues() {
+  private void insertBeforeNewEntry() {
     createTable("insert_before_new_entry");
     var insert =
         new FutureTask<>(
@@ -313,35 +327,162 @@ public final class ConcurrentSparkJobs {
               }
             });
     runAlone(() -> createWriter("new", "1", "overwrite").format("json").saveAsTable(table));
+    runAlone(() -> insert("INTO %s", "next", "0"));
+  }
+
+  private void changeDefinitionsDuringInserts() {
+    table = "recovered_partitions";
+    SparkSession session = spark.newSession();
+    session.conf().set("spark.sql.hive.manageFilesourcePartitions", "false");
+    createOverwrite(session.sql(select("old", "0"))).partitionBy("day").saveAsTable(table);
+    runPair(() -> insert("INTO %s", "slow", "1"), () -> spark.sql("MSCK REPAIR TABLE " + table));
+
+    table = "changed_column_case";
+    createOverwrite(spark.sql("SELECT 'old' AS JOB")).format("json").saveAsTable(table);
+    runPair(
+        () -> insert("INTO %s", "slow", ""),
+        () -> createOverwrite(spark.sql(select("fast", ""))).format("json").saveAsTable(table));
+  }
+
+  private void insertLongPartitionName() {
+    table = "long_partition";
+    String query = "SELECT '%s' AS job, repeat('x', 300) AS day";
+    createOverwrite(spark.sql(query.formatted("old"))).partitionBy("day").saveAsTable(table);
+    spark.sql("INSERT INTO " + table + " " + query.formatted("new"));
+    System.out.println(table + " rows=" + spark.table(table).count());
+  }
+
+  private void overwriteTableAfterReset() {
+    createTable("overwrite_after_reset");
+    SparkSession session = spark.newSession();
+    session.table(table);
+    session.sql("RESET");
+    runAlone(() -> createOverwrite(session.sql(select("failing", "0"))).saveAsTable(table));
+  }
+
+  /** An overwrite with another path in another driver starts with the same drop. */
+  private void dropTableBeforeNewEntry() {
+    createTable("dropped_before_new_entry");
+    SparkSession session = spark.newSession();
+    session
+        .conf()
+        .set("spark.sql.sources.commitProtocolClass", AtomicCommitProtocol.class.getName());
+    CallbackFormat.callback =
+        () -> {
+          if (spark.catalog().tableExists(table) && listNames().toString().contains(".json")) {
+            spark.sharedState().externalCatalog().dropTable("default", table, false, false);
+          }
+        };
+    runAlone(
+        () ->
+            createOverwrite(session.sql(select("new", "1")))
+                .format(CallbackFormat.class.getName())
+                .saveAsTable(table));
+  }
+
+  /** Spark checks the column types before the write, and between the commit and the new entry. */
+  public static final class CallbackFormat extends JsonFileFormat {
+    private static volatile Runnable callback;
+
+    @Override
+    public boolean supportDataType(DataType type) {
+      callback.run();
+      return true;
+    }
+  }
+
+  private void runKnownIssues() {
+    table = "stock_path_beside_append";
+    save("old", "0", "errorifexists");
+    runPair(this::failSlowStockOverwrite, () -> save("fast", "2", "append"));
 
     table = "ignore_beside_killed_job";
     runPair(
         () -> save("slow", "1", "ignore"),
         () -> createWriter("killed", "1", "append").save(getPath() + "/_temporary-killed"));
 
-    createTable("failed_stock_table_overwrite");
+    createTable("failed_library_table_overwrite");
     new FutureTask<>(
             () ->
-                createWriter("failing", "0", "overwrite")
-                    .option("mapreduce.fileoutputcommitter.algorithm.version", 2)
+                createWriter("new", "0", "overwrite")
+                    .format(FailingDataSource.class.getName())
                     .saveAsTable(table),
             null)
         .run();
     System.out.println(table + " exists=" + spark.catalog().tableExists(table));
+  }
 
-    table = "failed_version_2_overwrite";
+  /** A format of another library that is not a file format, and whose writes fail. */
+  public static final class FailingDataSource implements CreatableRelationProvider {
+    @Override
+    public BaseRelation createRelation(
+        SQLContext context,
+        SaveMode mode,
+        scala.collection.immutable.Map<String, String> options,
+        Dataset<Row> rows) {
+      throw new IllegalStateException("This job fails on purpose");
+    }
+  }
+
+  private void overwriteTablesWithStockCommitter() {
+    createTable("stock_table");
+    spark.sql("CACHE TABLE " + table);
+    runAlone(() -> createStockWriter("failing", "1", 2).saveAsTable(table));
+    runAlone(() -> createStockWriter("new", "1", 2).saveAsTable(table));
+    runPair(
+        () -> createStockWriter("slow", "2", 2).saveAsTable(table),
+        () -> insert("INTO %s", "fast", "3"));
+  }
+
+  private void overwritePathsWithStockCommitter() {
+    table = "stock_path";
     save("old", "0", "errorifexists");
-    new FutureTask<>(() -> saveWithStockCommitter("failing", "0", 2), null).run();
-    System.out.println(
-        table
-            + " rows="
-            + spark.read().schema("job STRING").format(format).load(getPath()).count());
+    runAlone(() -> saveWithStockCommitter("failing", "0", 1));
+    // The first task can publish its file before the second one fails.
+    runAlone(
+        () ->
+            createStockWriter(select("new", "0") + " UNION ALL " + select("failing", "0"), 2)
+                .save(getPath()));
+    runAlone(
+        () ->
+            createStockWriter("FROM (" + select("failing", "0") + ") SELECT DISTINCT *", 2)
+                .save(getPath()));
+    runAlone(() -> saveWithStockCommitter("new", "1", 2));
+    System.out.println(table + " names=" + listNames());
+    // The old files must not return after another job has replaced them.
+    for (String mode : List.of("static", "dynamic")) {
+      runPair(
+          this::failSlowStockOverwrite,
+          () ->
+              createWriter(mode, "1", "overwrite")
+                  .option("partitionOverwriteMode", mode)
+                  .save(getPath()));
+    }
+
+    createTable("stock_custom_location");
+    spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_1'".formatted(table, getPath()));
+    insert("INTO %s", "old", "1");
+    runAlone(() -> insert("OVERWRITE %s", "failing", "1"));
+    runAlone(() -> insert("OVERWRITE %s", "new", "1"));
+  }
+
+  private void failSlowStockOverwrite() {
+    String query = "SELECT CAST(assert_true(job = '') AS STRING) AS job, day FROM (%s)";
+    createStockWriter(query.formatted(select("slow", "1")), 1).save(getPath());
+  }
+
+  private DataFrameWriter<Row> createStockWriter(String job, String days, int version) {
+    return createStockWriter(select(job, days), version);
+  }
+
+  private DataFrameWriter<Row> createStockWriter(String query, int version) {
+    return createOverwrite(spark.sql(query))
+        .partitionBy("day")
+        .option("mapreduce.fileoutputcommitter.algorithm.version", version);
   }
 
   private void saveWithStockCommitter(String job, String days, int version) {
-    createWriter(job, days, "overwrite")
-        .option("mapreduce.fileoutputcommitter.algorithm.version", version)
-        .save(getPath());
+    createStockWriter(job, days, version).save(getPath());
   }
 
   private DataFrameWriter<Row> createOverwrite(Dataset<Row> rows) {

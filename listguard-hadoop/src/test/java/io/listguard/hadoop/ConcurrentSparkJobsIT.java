@@ -24,16 +24,16 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "K13", failure = "failed_version_2_overwrite rows=0")
-  void failedOverwriteWithVersion2KeepsTheOldFiles() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("failed_version_2_overwrite rows=1");
+  @KnownIssue(id = "K13", failure = "stock_path_beside_append failed fast/2")
+  void failedStockOverwriteBesideAnAppendKeepsTheOldRows() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("stock_path_beside_append failed fast/2 old/0");
   }
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "K2", failure = "failed_stock_table_overwrite exists=false")
-  void failedSaveAsTableOfAnotherCommitterKeepsTheOldTable() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("failed_stock_table_overwrite exists=true");
+  @KnownIssue(id = "K2", failure = "failed_library_table_overwrite exists=false")
+  void failedSaveAsTableOfAnotherLibraryKeepsTheOldTable() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("failed_library_table_overwrite exists=true");
   }
 
   @Test
@@ -47,23 +47,25 @@ class ConcurrentSparkJobsIT {
             "new_columns succeeded [[1,2]]",
             "hive_format failed [[0]]",
             "hive_format succeeded [[1]]",
+            "new_columns failed [[1,2]]",
             "purged failed [[0]]",
-            "tables 4");
+            "to_hive failed [[0]]",
+            "to_hive succeeded [[1,2]]",
+            "to_hive succeeded [[1]]",
+            "to_hive succeeded [[3]]",
+            "to_hive MANAGED true",
+            "renamed [[0,2]]",
+            "rejected failed [[0,a]]",
+            "rejected failed [[0,a]]",
+            "tables 7");
   }
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "K2", failure = "two_drivers failed lost")
-  void failedSaveAsTableInHiveFormatKeepsTheOldTable() throws Exception {
+  @KnownIssue(id = "clients-d 5", failure = "rejected failed []")
+  void overwriteWhosePartitionTheMetastoreForbidsKeepsTheOldRows() throws Exception {
     assertThat(SparkPrograms.getSpark3Output("HiveCatalogJobs"))
-        .endsWith("two_drivers failed [[1]]");
-  }
-
-  @Test
-  @Tag("external-clients")
-  @KnownIssue(id = "review-h 3", failure = "insert_before_new_entry succeeded new/1 null/0")
-  void insertBetweenTheFilesAndTheEntryOfAnOverwriteAddsNoFileOfTheOldFormat() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("insert_before_new_entry succeeded new/1");
+        .endsWith("rejected failed [[0,a]]");
   }
 
   @Test
@@ -72,13 +74,20 @@ class ConcurrentSparkJobsIT {
     checkOutcomes(SparkPrograms.getSpark4Output("ConcurrentSparkJobs"));
   }
 
+  /** That version drops the table of a {@code saveAsTable} overwrite in a class of its own. */
+  @Test
+  @Tag("spark")
+  void jobsAreSerializableOnSpark41() throws Exception {
+    checkOutcomes(SparkPrograms.getSpark41Output("ConcurrentSparkJobs"));
+  }
+
   private static List<String> getSpark3Outcomes() throws Exception {
     return SparkPrograms.getSpark3Output("ConcurrentSparkJobs");
   }
 
-  /** The last four outcomes have their own tests. */
+  /** The last three outcomes have their own tests. */
   private static void checkOutcomes(List<String> outcomes) {
-    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 4)) + "\n")
+    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 3)) + "\n")
         .isEqualTo(
             """
             new_path_overwrite succeeded slow/1 slow/2
@@ -135,6 +144,25 @@ class ConcurrentSparkJobsIT {
             changed_options failed old/0
             relocated_partition failed old/0
             dropped_during_shuffle failed fast/1
+            insert_before_new_entry succeeded new/1
+            insert_before_new_entry succeeded new/1 next/0
+            recovered_partitions failed old/0
+            changed_column_case failed fast
+            long_partition rows=2
+            overwrite_after_reset failed old/0
+            dropped_before_new_entry failed unreadable
+            stock_table failed old/0
+            stock_table succeeded new/1
+            stock_table failed fast/3 new/1
+            stock_path failed old/0
+            stock_path failed old/0
+            stock_path failed old/0
+            stock_path succeeded new/1
+            stock_path names=[_SUCCESS, day=1]
+            stock_path failed static/1
+            stock_path failed dynamic/1
+            stock_custom_location failed old/0 old/1
+            stock_custom_location succeeded new/1
             """);
   }
 }

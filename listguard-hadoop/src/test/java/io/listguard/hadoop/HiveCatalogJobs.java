@@ -38,6 +38,7 @@ public final class HiveCatalogJobs {
                 .setAppName("hive")
                 .set("spark.sql.catalogImplementation", "hive")
                 .set("spark.hadoop.hive.exec.scratchdir", directory + "/scratch")
+                .set("spark.hadoop.hive.metastore.partition.name.whitelist.pattern", "[^!]*")
                 .set("spark.sql.warehouse.dir", arguments[0]));
     SparkSession spark = SparkSession.class.getConstructor(SparkContext.class).newInstance(context);
     SparkSession.setDefaultSession(spark);
@@ -60,12 +61,50 @@ public final class HiveCatalogJobs {
     runOverwrite("hive_format", createWriter(spark.newSession(), FAILING_QUERY));
     runOverwrite("hive_format", createWriter(spark.newSession(), "SELECT id"));
 
+    SparkSession session = spark.newSession();
+    session.conf().set("spark.sql.streaming.fileStreamSink.ignoreMetadata", true);
+    runOverwrite("new_columns", createWriter(session, FAILING_QUERY));
+
     spark.sql(
         "CREATE TABLE purged USING parquet TBLPROPERTIES ('external.table.purge' = 'true') AS SELECT 0 AS id");
     runOverwrite("purged", createWriter(spark, FAILING_QUERY));
 
+    overwriteInHiveFormat();
+    renameUppercasePartition();
+    spark.sql(
+        "CREATE TABLE rejected USING parquet PARTITIONED BY (day) AS SELECT 0 AS id, 'a' AS day");
+    String longValueQuery = "SELECT id, repeat('x', 300) AS day";
+    runWrite("rejected", () -> createWriter(spark, longValueQuery).insertInto("rejected"));
+    runOverwrite("rejected", createWriter(spark, longValueQuery).partitionBy("day"));
     System.out.println("tables " + spark.sql("SHOW TABLES").count());
-    runOverwrite("two_drivers", createWriter(spark, FAILING_QUERY).format("hive"));
+    runWrite("rejected", () -> createWriter(spark, "SELECT id, '!' AS day").insertInto("rejected"));
+  }
+
+  private void overwriteInHiveFormat() {
+    spark.sql("CREATE TABLE to_hive USING parquet AS SELECT 0 AS id");
+    spark.sql("CACHE TABLE to_hive");
+    runOverwrite("to_hive", createWriter(spark, FAILING_QUERY).format("hive"));
+    spark.conf().set("hive.exec.dynamic.partition.mode", "nonstrict");
+    runOverwrite(
+        "to_hive", createWriter(spark, "SELECT id, 2 AS Day").format("hive").partitionBy("Day"));
+    String path = managedTable.location() + "_external";
+    runOverwrite("to_hive", createWriter(spark, "SELECT id").format("hive").option("path", path));
+    runOverwrite(
+        "to_hive",
+        createWriter(spark, "SELECT id + 2 AS id").format("hive").option("fileFormat", "parquet"));
+    CatalogTable table = spark.sharedState().externalCatalog().getTable("default", "to_hive");
+    System.out.println(
+        "to_hive "
+            + table.tableType().name()
+            + " "
+            + table.location().getPath().endsWith("/to_hive"));
+  }
+
+  private void renameUppercasePartition() {
+    spark.sql(
+        "CREATE TABLE renamed USING parquet PARTITIONED BY (Day) AS SELECT 0 AS id, 1 AS Day");
+    spark.sql("ALTER TABLE renamed PARTITION (Day = 1) RENAME TO PARTITION (Day = 2)");
+    System.out.println("renamed " + spark.table("renamed").collectAsList());
   }
 
   /** The other driver replaces the entry just before this driver's drop reaches the metastore. */
@@ -91,9 +130,13 @@ public final class HiveCatalogJobs {
   }
 
   private void runOverwrite(String table, DataFrameWriter<Row> writer) {
+    runWrite(table, () -> writer.saveAsTable(table));
+  }
+
+  private void runWrite(String table, Runnable write) {
     String outcome = "succeeded";
     try {
-      writer.saveAsTable(table);
+      write.run();
     } catch (Exception e) {
       e.printStackTrace();
       outcome = "failed";

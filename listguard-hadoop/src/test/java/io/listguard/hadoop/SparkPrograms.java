@@ -41,6 +41,10 @@ public final class SparkPrograms {
     return getOutput(List.of("spark-sql_2.13"), "4.3.0", PROGRAMS, program);
   }
 
+  static List<String> getSpark41Output(String program) throws Exception {
+    return getOutput(List.of("spark-sql_2.13"), "4.1.2", PROGRAMS, program);
+  }
+
   private static synchronized List<String> getOutput(
       List<String> artifacts, String version, List<String> programs, String program)
       throws Exception {

@@ -119,8 +119,15 @@ public class AtomicCommitter extends FileOutputCommitter {
     return CommitRules.APPEND;
   }
 
-  /** Throws to refuse the job commit. It runs after each plan has read the output directory. */
-  protected void checkPlannedCommit() throws IOException {}
+  /**
+   * Throws to refuse the job commit, or adds conditions to {@code batch}. It runs after each plan
+   * has read the output directory.
+   */
+  protected void checkPlannedCommit(Batch batch) throws IOException {}
+
+  protected final Path getJobDirectory() {
+    return jobDirectory;
+  }
 
   /** Returns the client path of {@code name} in the directory of this attempt of the job. */
   protected final String getStagingPath(String name) {
@@ -179,14 +186,9 @@ public class AtomicCommitter extends FileOutputCommitter {
    * earlier unless that has ended.
    */
   protected final void flagOverlappingJobs(String flagName) throws IOException {
-    String ownName = jobDirectory.getName();
-    String hashSuffix = ownName.substring(ownName.lastIndexOf('-'));
-    String parent = fileSystem.toClientPath(jobDirectory.getParent());
-    for (ListingEntry job :
-        client.list(parent, ListOptions.CHILDREN.withNamePrefix(STAGING_PREFIX))) {
-      if (job.name().endsWith(hashSuffix) && !job.name().equals(ownName)) {
+    for (String jobPath : listJobPaths(fileSystem, outputDirectory)) {
+      if (!jobPath.equals(fileSystem.toClientPath(jobDirectory))) {
         client.createDirectories(getStagingPath(flagName));
-        String jobPath = fileSystem.toClientPath(new Path(jobDirectory.getParent(), job.name()));
         try {
           for (ListingEntry attempt : client.list(jobPath)) {
             tryCreateDirectory(jobPath + "/" + attempt.name() + "/_" + flagName);
@@ -196,6 +198,21 @@ public class AtomicCommitter extends FileOutputCommitter {
         }
       }
     }
+  }
+
+  /** Returns the client paths of the staging directories of all jobs that write {@code output}. */
+  static List<String> listJobPaths(ListGuardFileSystem fileSystem, Path output) throws IOException {
+    Path example = getJobDirectory(output, "");
+    String hashSuffix = example.getName().substring(example.getName().lastIndexOf('-'));
+    return fileSystem
+        .getClient()
+        .list(
+            fileSystem.toClientPath(example.getParent()),
+            ListOptions.CHILDREN.withNamePrefix(STAGING_PREFIX))
+        .stream()
+        .filter(job -> job.name().endsWith(hashSuffix))
+        .map(job -> fileSystem.toClientPath(new Path(example.getParent(), job.name())))
+        .toList();
   }
 
   private void tryCreateDirectory(String path) throws IOException {
@@ -278,7 +295,7 @@ public class AtomicCommitter extends FileOutputCommitter {
         () -> {
           sealOutput(context);
           Batch batch = new TreeMerge(client, getRules(context)).planBatch(output);
-          checkPlannedCommit();
+          checkPlannedCommit(batch);
           return batch;
         });
     state = JobState.PUBLISHED;
@@ -361,7 +378,7 @@ public class AtomicCommitter extends FileOutputCommitter {
     }
   }
 
-  private static void ignoreCodes(ListGuardException failure, ErrorCode... codes)
+  static void ignoreCodes(ListGuardException failure, ErrorCode... codes)
       throws ListGuardException {
     if (!List.of(codes).contains(failure.getCode())) {
       throw failure;

@@ -1,7 +1,10 @@
 package io.listguard.hadoop.spark;
 
+import io.listguard.client.ListGuardException;
 import io.listguard.hadoop.CommitterDefaults;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.commit.DirectoryBackup;
+import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,6 +34,9 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   private final boolean replacePartitions;
   private final boolean atomic;
   private final List<Path> deletedPaths = new ArrayList<>();
+
+  /** Only a write that is not atomic has any, and its tasks do not get this object. */
+  private final transient List<DirectoryBackup> backups = new ArrayList<>();
 
   /** Spark reads them just before it creates the protocol, and may shuffle before the job setup. */
   private final transient @Nullable List<Path> initialPartitionPaths;
@@ -65,7 +71,10 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   @Override
   public OutputCommitter setupCommitter(TaskAttemptContext context) {
     if (!atomic) {
-      return super.setupCommitter(context);
+      OutputCommitter committer = super.setupCommitter(context);
+      return backups.isEmpty()
+          ? committer
+          : new BackupCommitter(committer, new Path(outputPath), backups);
     }
     try {
       return new SparkSqlCommitter(
@@ -82,7 +91,37 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
-    return atomic ? deletedPaths.add(path) : super.deleteWithJob(fileSystem, path, recursive);
+    if (atomic) {
+      return deletedPaths.add(path);
+    }
+    try {
+      return tryPlanBackup(fileSystem, path) || super.deleteWithJob(fileSystem, path, recursive);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A format from another library may use its output before the job setup. */
+  private boolean tryPlanBackup(FileSystem fileSystem, Path path) throws IOException {
+    List<WriteCommand> commands = WriteCommand.findRunning(new Path(outputPath));
+    if (!(fileSystem instanceof ListGuardFileSystem listGuard)
+        || path.isRoot()
+        || commands.isEmpty()
+        || !commands.stream()
+            .map(command -> command.plan().fileFormat().getClass())
+            .allMatch(DefaultCommitProtocol::isBuiltInFormat)
+        || !fileSystem.getFileStatus(path).isDirectory()) {
+      return false;
+    }
+    try {
+      return backups.add(new DirectoryBackup(listGuard, path, jobId));
+    } catch (ListGuardException e) {
+      // A merged directory can be too large to list.
+      if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   @Override

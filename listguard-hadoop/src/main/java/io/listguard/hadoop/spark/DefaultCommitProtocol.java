@@ -52,8 +52,7 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
       throws IOException {
     Class<?> format = DataSource.lookupDataSource(table.provider().get(), session.conf());
     String protocol = session.conf().fileCommitProtocolClass();
-    return (FileFormat.class.isAssignableFrom(format)
-            || FileDataSourceV2.class.isAssignableFrom(format))
+    return isFileFormat(session, table)
         && (protocol.equals(AtomicCommitProtocol.class.getName())
             || (protocol.equals(DefaultCommitProtocol.class.getName())
                 && supportsWrite(
@@ -62,10 +61,20 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
                     session.newHadoopConfWithOptions(table.storage().properties()))));
   }
 
+  static boolean isFileFormat(SessionState session, CatalogTable table) {
+    Class<?> format = DataSource.lookupDataSource(table.provider().get(), session.conf());
+    return FileFormat.class.isAssignableFrom(format)
+        || FileDataSourceV2.class.isAssignableFrom(format);
+  }
+
+  static boolean isBuiltInFormat(Class<?> format) {
+    return format.getName().startsWith("org.apache.spark.");
+  }
+
   private static boolean supportsWrite(Class<?> format, Path output, Configuration configuration)
       throws IOException {
     // A format from another library may bring its own committer.
-    return format.getName().startsWith("org.apache.spark.")
+    return isBuiltInFormat(format)
         && !namesCommitter(configuration)
         && !requestsParquetSummary(configuration)
         && DefaultCommitterFactory.canReplaceStockCommitter(output, configuration);

@@ -1,5 +1,8 @@
 package io.listguard.hadoop.spark;
 
+import io.listguard.client.OutcomeUnknownException;
+import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.commit.RedefinitionMarker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.StackWalker.StackFrame;
@@ -25,11 +28,10 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.apache.spark.sql.internal.SessionState;
-import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Function0;
-import scala.Option;
 
 /**
  * Keeps a {@code listguard://} table until {@code mode("overwrite").saveAsTable} has committed its
@@ -37,12 +39,20 @@ import scala.Option;
  * mode, which no other statement does.
  *
  * <p>This catalog skips that drop, hides the table from that command alone, and replaces the entry
- * when the command creates its own. So a failure or a crash before the commit needs no rollback.
+ * when the command creates its own. So a failure or a crash before the commit needs no rollback. A
+ * write without the atomic committer fills a {@link StagedTable} instead.
  */
 final class DeferredDropCatalog extends ExternalCatalogWithListener {
   private static final Logger LOG = LoggerFactory.getLogger(DeferredDropCatalog.class);
 
   private static final String HIVE_CATALOG_CLASS = "org.apache.spark.sql.hive.HiveExternalCatalog";
+
+  /** The classes that drop the table before the command starts, in Spark 3.5, 4.0 and 4.1. */
+  private static final Set<String> SAVE_AS_TABLE_CLASSES =
+      Set.of(
+          "org.apache.spark.sql.DataFrameWriter",
+          "org.apache.spark.sql.classic.DataFrameWriter",
+          "org.apache.spark.sql.execution.command.SaveAsV1TableCommand");
 
   /** Keeps another overwrite in this driver from creating its entry between a drop and a create. */
   private static final Object CREATION_LOCK = new Object();
@@ -107,9 +117,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
 
   @Override
   public void dropTable(String database, String name, boolean ignoreIfNotExists, boolean purge) {
-    if (getCatalogCall()
-            .callerClassName()
-            .matches("org\\.apache\\.spark\\.sql\\.(classic\\.)?DataFrameWriter")
+    if (SAVE_AS_TABLE_CLASSES.contains(getCatalogCall().callerClassName())
         && findGuardedTable(database, name).isPresent()) {
       skippedDrops.add(List.of(database, name));
     } else {
@@ -126,8 +134,11 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
       if (old != null
           && command instanceof CreateDataSourceTableAsSelectCommand creation
           && canKeepTable(old, creation)) {
-        checkNewEntry(old.entry(), creation);
+        checkNewEntry(old, creation);
         return false;
+      }
+      if (old != null && tryReplaceWithStagedTable(old, command)) {
+        return true;
       }
       if (old != null && isDropSkipped) {
         super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);
@@ -136,22 +147,85 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     return super.tableExists(database, name) && findReplacedTable("createTable").isEmpty();
   }
 
+  /** Does all the work of {@code command}, which then does nothing, or else changes nothing. */
+  private boolean tryReplaceWithStagedTable(ReplacedTable old, LogicalPlan command) {
+    try {
+      StagedTable staged = StagedTable.planOverwrite(session, command, old).orElse(null);
+      if (staged == null) {
+        return false;
+      }
+      StagedTable.skipRunningCommand();
+      try {
+        replaceTable(old, staged, writeStagedTable(staged));
+      } catch (OutcomeUnknownException e) {
+        throw e; // It names a marker among the staged files.
+      } catch (Throwable e) {
+        staged.deleteStagedFiles();
+        throw e;
+      }
+      staged.deleteStagedFiles();
+      staged.invalidateCaches();
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private StagedTable.Entries writeStagedTable(StagedTable staged) {
+    try {
+      return staged.writeTable(sharedCatalog);
+    } finally {
+      TableIdentifier name = staged.getStagedName();
+      if (sharedCatalog.tableExists(name.database().get(), name.table())) {
+        CatalogTable entry = sharedCatalog.getTable(name.database().get(), name.table());
+        dropReplacedTable(new ReplacedTable(entry, List.of()), staged.getOutput());
+      }
+    }
+  }
+
+  private void replaceTable(ReplacedTable initial, StagedTable staged, StagedTable.Entries entries)
+      throws IOException {
+    CatalogTable table = entries.table();
+    String name = table.identifier().table();
+    ReplacedTable old = findGuardedTable(table.database(), name).orElse(null);
+    if (old == null
+        || !old.entry().location().equals(initial.entry().location())
+        || !old.ownedDirectories().equals(initial.ownedDirectories())) {
+      throw new IOException(
+          "The table %s was dropped, renamed or moved while this job ran, so it was not replaced"
+              .formatted(table.identifier()));
+    }
+    staged.publishFiles(old.isRedefinedBy(table, staged.getOutput()));
+    synchronized (CREATION_LOCK) {
+      old = findGuardedTable(table.database(), name).orElse(null);
+      checkOutputExists(table);
+      if (old != null) {
+        dropReplacedTable(old, staged.getOutput());
+      }
+      super.createTable(table, /* ignoreIfExists= */ false);
+      if (!entries.partitions().isEmpty()) {
+        ScalaCalls.callMethod(
+            sharedCatalog,
+            "createPartitions",
+            table.database(),
+            name,
+            ScalaCalls.toSequence(entries.partitions()),
+            /* ignoreIfExists */ true);
+      }
+    }
+    finishReplacement(old, table);
+  }
+
   /**
    * Creates and drops the new entry under another name. Spark creates it only after the write, when
    * a metastore's rejection of a column or an option would come too late for the old files.
    */
-  private void checkNewEntry(CatalogTable old, CreateDataSourceTableAsSelectCommand creation) {
-    CatalogTable table =
-        ScalaCalls.copyWith(creation.table(), StructType.class, creation.query().schema());
-    if (table.dataSchema().catalogString().equals(old.dataSchema().catalogString())
-        && table.partitionSchema().catalogString().equals(old.partitionSchema().catalogString())
-        && table.storage().properties().isEmpty()) {
+  private void checkNewEntry(ReplacedTable old, CreateDataSourceTableAsSelectCommand creation) {
+    CatalogTable table = WriteCommand.getNewEntry(creation);
+    if (old.hasColumnsOf(table) && table.storage().properties().isEmpty()) {
       return;
     }
-    var name =
-        new TableIdentifier(
-            "_listguard_check_" + UUID.randomUUID().toString().replace("-", ""),
-            Option.apply(old.database()));
+    TableIdentifier name = StagedTable.createUniqueName(session.catalog(), "check", old.entry());
     session
         .catalog()
         .createTable(
@@ -187,21 +261,46 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
 
   @Override
   public void createTable(CatalogTable table, boolean ignoreIfExists) {
+    boolean isOverwrite =
+        findOverwrite("createTable").orElse(null) instanceof CreateDataSourceTableAsSelectCommand
+            && AtomicCommitProtocol.isListGuardPath(
+                WriteCommand.getLocation(session, table).toString());
     ReplacedTable old;
     synchronized (CREATION_LOCK) {
       old = findReplacedTable("createTable").orElse(null);
-      if (old != null) {
+      // Another driver that moves the table has no entry between its drop and its create.
+      if ((isOverwrite || old != null) && isAtomicCreation(table)) {
         checkOutputExists(table);
+      }
+      if (old != null) {
         dropReplacedTable(old, new Path(table.location()));
       }
       super.createTable(table, ignoreIfExists);
     }
-    if (old != null && old.isOverlapping(new Path(table.location()))) {
-      try {
-        old.deleteFiles(new Path(table.location()), session.newHadoopConf());
-      } catch (IOException e) {
-        LOG.warn("{} is replaced, but some of its old files remain", table.identifier(), e);
+    if (isOverwrite || old != null) {
+      finishReplacement(old, table);
+    }
+  }
+
+  private void finishReplacement(@Nullable ReplacedTable old, CatalogTable table) {
+    var output = new Path(table.location());
+    try {
+      if (output.getFileSystem(session.newHadoopConf()) instanceof ListGuardFileSystem fileSystem) {
+        new RedefinitionMarker(fileSystem, output).unblockInserts();
       }
+      if (old != null && old.isOverlapping(output)) {
+        old.deleteFiles(output, session.newHadoopConf());
+      }
+    } catch (IOException e) {
+      LOG.warn("{} is replaced, but some of its old files remain", table.identifier(), e);
+    }
+  }
+
+  private boolean isAtomicCreation(CatalogTable table) {
+    try {
+      return DefaultCommitProtocol.isAtomicCreation(session, table, new Path(table.location()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -209,8 +308,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
   private void checkOutputExists(CatalogTable table) {
     var output = new Path(table.location());
     try {
-      if (!output.getFileSystem(session.newHadoopConf()).exists(output)
-          && DefaultCommitProtocol.isAtomicCreation(session, table, output)) {
+      if (!output.getFileSystem(session.newHadoopConf()).exists(output)) {
         throw new IOException(
             "Another job replaced %s at the same time, and %s was deleted. Run the job again."
                 .formatted(table.identifier(), output));

@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
+import org.apache.spark.sql.execution.command.DDLUtils;
 import scala.Option;
 
 /**
@@ -30,20 +31,38 @@ record ReplacedTable(CatalogTable entry, List<Path> ownedDirectories) {
     }
     var location = new Path(entry.location());
     List<Path> directories = new ArrayList<>(List.of(location));
-    if (entry.partitionSchema().fields().length > 0) {
-      ScalaCalls.getSequence(
-              CatalogTablePartition.class,
-              catalog,
-              "listPartitions",
-              entry.database(),
-              entry.identifier().table(),
-              Option.empty())
-          .stream()
-          .map(partition -> new Path(partition.location()))
-          .filter(path -> !isWithin(path, location))
-          .forEach(directories::add);
-    }
+    listPartitions(catalog, entry).stream()
+        .map(partition -> new Path(partition.location()))
+        .filter(path -> !isWithin(path, location))
+        .forEach(directories::add);
     return new ReplacedTable(entry, directories);
+  }
+
+  static List<CatalogTablePartition> listPartitions(ExternalCatalog catalog, CatalogTable table) {
+    return table.partitionSchema().fields().length == 0
+        ? List.of()
+        : ScalaCalls.getSequence(
+            CatalogTablePartition.class,
+            catalog,
+            "listPartitions",
+            table.database(),
+            table.identifier().table(),
+            Option.empty());
+  }
+
+  boolean hasColumnsOf(CatalogTable table) {
+    return table.dataSchema().catalogString().equals(entry.dataSchema().catalogString())
+        && table.partitionSchema().catalogString().equals(entry.partitionSchema().catalogString());
+  }
+
+  /** Returns whether {@code table}, in {@code output}, may misread the files of an insert. */
+  boolean isRedefinedBy(CatalogTable table, Path output) {
+    return entry.location().getPath().equals(output.toUri().getPath())
+        && !(hasColumnsOf(table)
+            && table.provider().toString().equalsIgnoreCase(entry.provider().toString())
+            && table.bucketSpec().equals(entry.bucketSpec())
+            && table.storage().properties().equals(entry.storage().properties())
+            && !DDLUtils.isHiveTable(table));
   }
 
   private static boolean isManaged(CatalogTable table) {

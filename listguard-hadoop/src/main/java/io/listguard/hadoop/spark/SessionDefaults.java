@@ -23,6 +23,8 @@ public final class SessionDefaults implements SparkSessionExtensionsProvider {
         session -> {
           setDefaults(session);
           return plan -> {
+            // The statement RESET removes the defaults.
+            setDefaults(session);
             DeferredDropCatalog.installIn(session.sessionState());
             return BoxedUnit.UNIT;
           };

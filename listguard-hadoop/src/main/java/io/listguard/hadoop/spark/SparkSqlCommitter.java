@@ -2,14 +2,14 @@ package io.listguard.hadoop.spark;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import io.listguard.client.Batch;
 import io.listguard.client.OutcomeUnknownException;
-import io.listguard.client.listing.ListOptions;
-import io.listguard.client.listing.Listing;
-import io.listguard.hadoop.HadoopErrors;
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.hadoop.commit.CommitRules;
 import io.listguard.hadoop.commit.CommitRules.ConflictAction;
 import io.listguard.hadoop.commit.CommitRules.MergeMode;
+import io.listguard.hadoop.commit.DirectorySnapshot;
+import io.listguard.hadoop.commit.RedefinitionMarker;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   private @Nullable WriteCommand command;
   private @Nullable CreateDataSourceTableAsSelectCommand tableCreation;
   private @Nullable ReplacedTable replacedTable;
+  private boolean isRedefinition;
   private Set<Partition> initialPartitions = Set.of();
 
   /** The catalog partitions that other jobs have added in a directory that the commit replaces. */
@@ -140,6 +143,11 @@ public final class SparkSqlCommitter extends AtomicCommitter {
               .forEach(directory -> setAction(directory, ConflictAction.REPLACE));
         }
       }
+      ConflictAction action = actionsByPath.get(fileSystem.toClientPath(target));
+      isRedefinition =
+          replacedTable != null
+              && (action == null || action == ConflictAction.REPLACE)
+              && replacedTable.isRedefinedBy(WriteCommand.getNewEntry(tableCreation), target);
     } else if (mode == SaveMode.ErrorIfExists) {
       setAction(target, ConflictAction.FAIL);
     } else if (mode == SaveMode.Ignore || running.plan().ifPartitionNotExists()) {
@@ -147,6 +155,10 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     } else if (mode == SaveMode.Overwrite && !replacePartitions) {
       setAction(target, ConflictAction.REPLACE);
     }
+  }
+
+  private RedefinitionMarker getRedefinitionMarker() {
+    return new RedefinitionMarker(fileSystem, getOutputPath());
   }
 
   private static boolean requiresEmptyLocation(
@@ -168,7 +180,14 @@ public final class SparkSqlCommitter extends AtomicCommitter {
 
   @Override
   public synchronized void commitJob(JobContext context) throws IOException {
-    super.commitJob(context);
+    try {
+      super.commitJob(context);
+    } catch (IOException | RuntimeException e) {
+      if (isRedefinition) {
+        getRedefinitionMarker().unblockInsertsAfter(e);
+      }
+      throw e;
+    }
     PublishedQuery.markPublished();
     try {
       dropReplacedPartitions();
@@ -178,6 +197,15 @@ public final class SparkSqlCommitter extends AtomicCommitter {
               .formatted(getOutputPath()),
           e);
     }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The inherited abortJob calls it.
+  public void cleanupJob(JobContext context) throws IOException {
+    if (!catalogCommands.isEmpty()) {
+      getRedefinitionMarker().deleteFlag(getJobDirectory());
+    }
+    super.cleanupJob(context);
   }
 
   /** Spark drops only the overwritten partitions that it saw when the job started. */
@@ -198,6 +226,10 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     List<Path> partitionPaths = WriteCommand.listPartitionPaths(commands);
     Set<Partition> partitions = listPartitions(partitionPaths);
     checkCatalog(partitions);
+    checkStagedPartitions();
+    if (isRedefinition) {
+      getRedefinitionMarker().blockInserts(getStagedOutputPath());
+    }
     Map<String, ConflictAction> actions = new HashMap<>(actionsByPath);
     for (Path path : deletedPaths) {
       // Spark deletes a location that it found empty. The user did not ask for that.
@@ -240,7 +272,11 @@ public final class SparkSqlCommitter extends AtomicCommitter {
    * this check, they either make the planned batch conflict or take the published files along.
    */
   @Override
-  protected void checkPlannedCommit() throws IOException {
+  protected void checkPlannedCommit(Batch batch) throws IOException {
+    // An overwrite deletes its marker after it replaces the entry, so the marker is read first.
+    if (!catalogCommands.isEmpty()) {
+      getRedefinitionMarker().guardInsert(getJobDirectory(), batch);
+    }
     for (WriteCommand candidate : catalogCommands) {
       if (candidate.isTableChanged()) {
         throw new IOException(
@@ -251,11 +287,7 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   }
 
   private boolean hasPublishedFile(String path) throws IOException {
-    return HadoopErrors.awaitIfFound(client.listAsync(path, ListOptions.RECURSIVE), path).stream()
-        .flatMap(Listing::stream)
-        .anyMatch(
-            entry ->
-                !entry.isDirectory() && !("/" + entry.name()).contains("/" + PENDING_DIR_NAME));
+    return DirectorySnapshot.listFiles(client, path).findAny().isPresent();
   }
 
   /** Refuses a commit after which Spark's update of the catalog would fail or hide rows. */
@@ -308,13 +340,41 @@ public final class SparkSqlCommitter extends AtomicCommitter {
     if (!running.hasCatalogPartitions()) {
       return Set.of();
     }
-    String pattern =
-        fileSystem.toClientPath(running.getTargetPath()).replaceAll("[\\\\{}\\[\\]*?]", "\\\\$0")
-            + "/*=*".repeat(running.getDynamicPartitionCount());
+    return listPartitionDirectories(
+            fileSystem.toClientPath(running.getTargetPath()), running.getDynamicPartitionCount())
+        .map(path -> createPartition(path, /* isCatalogEntry= */ false))
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  private Stream<Path> listPartitionDirectories(String path, int depth) throws IOException {
+    String pattern = path.replaceAll("[\\\\{}\\[\\]*?]", "\\\\$0") + "/*=*".repeat(depth);
     FileStatus[] matches = fileSystem.globStatus(new Path(pattern));
     return Arrays.stream(Objects.requireNonNullElse(matches, new FileStatus[0]))
-        .map(match -> createPartition(match.getPath(), /* isCatalogEntry= */ false))
-        .collect(ImmutableSet.toImmutableSet());
+        .map(FileStatus::getPath);
+  }
+
+  private void checkStagedPartitions() throws IOException {
+    for (WriteCommand candidate : commands) {
+      int depth = candidate.getPartitionColumns().size();
+      CatalogTable table;
+      if (candidate.hasCatalogPartitions()) {
+        table = candidate.plan().catalogTable().get();
+      } else if (tableCreation != null
+          && depth > 0
+          && candidate.session().conf().manageFilesourcePartitions()) {
+        table = WriteCommand.getNewEntry(tableCreation);
+      } else {
+        continue;
+      }
+      PartitionCheck.checkNames(
+          candidate.session().catalog(),
+          table,
+          listPartitionDirectories(getStagedOutputPath(), depth)
+              .map(path -> path.toUri().getPath().substring(getStagedOutputPath().length() + 1))
+              .toList(),
+          fileSystem.makeQualified(
+              new Path(/* scheme= */ null, /* authority= */ null, getStagingPath("check"))));
+    }
   }
 
   private Partition createPartition(Path path, boolean isCatalogEntry) {

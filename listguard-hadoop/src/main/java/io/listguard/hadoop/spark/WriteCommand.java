@@ -23,6 +23,7 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
+import org.apache.spark.sql.execution.command.DDLUtils;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.StructType;
@@ -116,6 +117,11 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
             : session.catalog().defaultTablePath(table.identifier()));
   }
 
+  /** Returns the definition of the table that {@code creation} adds after its write. */
+  static CatalogTable getNewEntry(CreateDataSourceTableAsSelectCommand creation) {
+    return ScalaCalls.copyWith(creation.table(), StructType.class, creation.query().schema());
+  }
+
   /** Returns the output directory, followed by the partition values that the statement names. */
   Path getTargetPath() {
     return getPartitionPath(plan.staticPartitions());
@@ -139,7 +145,7 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
     return getPartitionColumns().size() - plan.staticPartitions().size();
   }
 
-  private List<Attribute> getPartitionColumns() {
+  List<Attribute> getPartitionColumns() {
     return ScalaCalls.getSequence(Attribute.class, plan, "partitionColumns");
   }
 
@@ -152,16 +158,23 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
     var current =
         (CatalogTable)
             ScalaCalls.callMethod(session.catalog(), "getTableMetadata", resolved.identifier());
-    List<String> columns = listColumns(resolved.dataSchema());
+    // Hive's formats ignore the case of a name, but Spark's JSON reader does not.
+    boolean ignoreCase = DDLUtils.isHiveTable(resolved);
+    List<String> columns = listColumns(resolved.dataSchema(), ignoreCase);
     return !current.storage().locationUri().equals(resolved.storage().locationUri())
         || !getFormat(current).equalsIgnoreCase(getFormat(resolved))
         || !current.storage().serde().equals(resolved.storage().serde())
         || !current.storage().inputFormat().equals(resolved.storage().inputFormat())
         || !current.storage().properties().equals(resolved.storage().properties())
         || !current.bucketSpec().equals(resolved.bucketSpec())
-        || !listColumns(current.partitionSchema()).equals(listColumns(resolved.partitionSchema()))
+        || !listColumns(current.partitionSchema(), ignoreCase)
+            .equals(listColumns(resolved.partitionSchema(), ignoreCase))
+        // Spark would not add the written partitions to the catalog.
+        || (current.tracksPartitionsInCatalog()
+            && !resolved.tracksPartitionsInCatalog()
+            && !getPartitionColumns().isEmpty())
         // A column that is added meanwhile is null in the new files.
-        || Collections.indexOfSubList(listColumns(current.dataSchema()), columns) != 0;
+        || Collections.indexOfSubList(listColumns(current.dataSchema(), ignoreCase), columns) != 0;
   }
 
   /** Returns whether the table is one of Spark's own catalog, as opposed to a catalog plugin's. */
@@ -179,7 +192,7 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
     return table.provider().toString();
   }
 
-  private static List<String> listColumns(StructType schema) {
+  private static List<String> listColumns(StructType schema, boolean ignoreCase) {
     return Arrays.stream(schema.fields())
         .map(
             field ->
@@ -187,7 +200,7 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
                     + " "
                     + CharVarcharUtils.replaceCharVarcharWithString(field.dataType())
                         .catalogString())
-        .map(column -> column.toLowerCase(Locale.ROOT))
+        .map(column -> ignoreCase ? column.toLowerCase(Locale.ROOT) : column)
         .toList();
   }
 
