@@ -172,6 +172,10 @@ public final class BackupService {
   }
 
   private CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
+    if (request.getListImports()) {
+      return rows.listPendingImports()
+          .thenApply(imports -> BackupPage.newBuilder().setPendingImports(imports).build());
+    }
     return pinner
         .renewPin(request.getTimestamp())
         .thenCompose(

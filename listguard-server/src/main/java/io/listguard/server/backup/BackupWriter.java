@@ -8,7 +8,10 @@ import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.PendingImports;
 import io.listguard.protocol.wire.RowCursor;
+import io.listguard.protocol.wire.RowPage;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.BackupRows;
@@ -20,8 +23,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
@@ -33,6 +38,9 @@ import java.util.zip.GZIPOutputStream;
  * <p>Invariant: the backup names every file that is not at its natural key, because the reconciler
  * may move its object anywhere. A merged directory that has left its backing prefix has no entries
  * for such files yet, so its last pages have what its hold adopts.
+ *
+ * <p>A new directory may still hide a producer's earlier writes. The last pages name the objects
+ * that its import has added.
  *
  * <p>Retained tombstones have no history, so they are also read before the timestamp is taken.
  */
@@ -65,6 +73,8 @@ public final class BackupWriter {
   private final BackupConnection connection;
   private final OutputStream output;
   private final Queue<TaskRunner.Task> adoptionTasks = new ConcurrentLinkedQueue<>();
+  private final Set<Long> importingIds = new HashSet<>();
+  private final Map<Long, String> importingPrefixesById = new ConcurrentHashMap<>();
   private final AtomicLong pollCount = new AtomicLong();
   private long entryCount;
 
@@ -87,11 +97,15 @@ public final class BackupWriter {
                   .setCursor(BackupRows.RETAINED_CURSOR)
                   .build());
 
+      // The imports have no history either.
+      var writer = new BackupWriter(connection, output);
+      writer.importingIds.addAll(writer.listPendingImports().getDirectoryIdsList());
       BackupHeader header = beginBackup(connection);
+      writer.importingIds.addAll(writer.listPendingImports().getDirectoryIdsList());
       header.writeDelimitedTo(output);
       earlierPages.asByteSource().copyTo(output);
-      var writer = new BackupWriter(connection, output);
       writer.writePages(header, earlierTimestamp);
+      writer.writeImportedObjects();
       return writer.entryCount;
     } finally {
       earlierPages.reset();
@@ -127,6 +141,58 @@ public final class BackupWriter {
             .build());
   }
 
+  private PendingImports listPendingImports() throws IOException {
+    return readPage(BackupPageRequest.newBuilder().setListImports(true).build())
+        .getPendingImports();
+  }
+
+  private void writeImportedObjects() throws IOException {
+    if (importingPrefixesById.isEmpty()) {
+      return;
+    }
+    PendingImports imports = listPendingImports();
+    while (imports.getDirectoryIdsList().stream().anyMatch(importingPrefixesById::containsKey)
+        && pollCount.get() < MAX_POLL_COUNT) {
+      waitForImports();
+      imports = listPendingImports();
+    }
+
+    var first = BackupPageRequest.newBuilder().setTimestamp(imports.getTimestamp()).build();
+    var tasks = new TaskRunner(connection.getExecutor());
+    for (Map.Entry<Long, String> directory : importingPrefixesById.entrySet()) {
+      tasks.startTask(
+          () ->
+              copyImportedObjects(
+                  createRequest(first, directory.getKey(), ""), directory.getValue()));
+    }
+    tasks.awaitTasks();
+  }
+
+  /** {@code prefix} is that of the directory at the backup's timestamp. */
+  private List<TaskRunner.Task> copyImportedObjects(BackupPageRequest request, String prefix)
+      throws IOException {
+    BackupPage page = readPage(request);
+    var objects = RowPage.newBuilder();
+    List<TaskRunner.Task> next = new ArrayList<>();
+    for (BackupSlot slot : page.getSlotsList()) {
+      String key = prefix + slot.getName();
+      FileEntry file = slot.getEntry().getFile();
+      if (slot.getEntry().hasDirectory()) {
+        long childId = slot.getEntry().getDirectory().getDirectoryId();
+        next.add(() -> copyImportedObjects(createRequest(request, childId, ""), key + "/"));
+      } else if (file.getObjectKey().equals(key)) {
+        objects.putImportedEtagsByKey(key, file.getEtag());
+      }
+    }
+    if (objects.getImportedEtagsByKeyCount() > 0) {
+      writePage(BackupPage.newBuilder().setRows(objects).build());
+    }
+    if (page.hasNextRequest()) {
+      next.add(() -> copyImportedObjects(page.getNextRequest(), prefix));
+    }
+    return next;
+  }
+
   private BackupPage readPage(BackupPageRequest request) throws IOException {
     while (true) {
       var attempt = request.toBuilder().setIgnoreHolds(pollCount.get() >= MAX_POLL_COUNT);
@@ -135,15 +201,19 @@ public final class BackupWriter {
       if (!page.getHeld()) {
         return page;
       }
-      long count = pollCount.incrementAndGet();
-      if (count == 1) {
-        connection.reportProgress("Waiting for the import of renamed or deleted directories");
-      } else if (count == MAX_POLL_COUNT) {
-        connection.reportProgress(
-            "That import has not ended, so a restore may put files of those directories in lost+found. Check `listguard status`, and repeat the backup");
-      }
-      connection.sleep(POLL_INTERVAL);
+      waitForImports();
     }
+  }
+
+  private void waitForImports() throws IOException {
+    long count = pollCount.incrementAndGet();
+    if (count == 1) {
+      connection.reportProgress("Waiting for the import of new, renamed or deleted directories");
+    } else if (count == MAX_POLL_COUNT) {
+      connection.reportProgress(
+          "That import has not ended, so a restore may hide files of those directories, or put them in lost+found. Check `listguard status`, and repeat the backup");
+    }
+    connection.sleep(POLL_INTERVAL);
   }
 
   private void copyRows(BackupPageRequest first) throws IOException {
@@ -157,6 +227,9 @@ public final class BackupWriter {
   private List<TaskRunner.Task> copySlots(BackupPageRequest request, Directory directory)
       throws IOException {
     BackupPage page = readPage(request);
+    if (importingIds.contains(request.getDirectoryId())) {
+      importingPrefixesById.put(request.getDirectoryId(), directory.prefix());
+    }
     BackupPage.Builder written = page.toBuilder();
     boolean adopted = !request.getAdoptedPrefix().isEmpty();
     if (adopted) {

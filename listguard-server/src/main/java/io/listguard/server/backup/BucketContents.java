@@ -70,6 +70,7 @@ final class BucketContents {
   private final ListMultimap<String, ObjectSummary> stagedByEtag = ArrayListMultimap.create();
   private final Set<String> uncomparedPrefixes = new ConcurrentSkipListSet<>();
   private final Map<String, Boolean> hasObjectByDirectoryKey = new ConcurrentHashMap<>();
+  private final Map<String, String> importedEtagsByKey = new ConcurrentHashMap<>();
   private boolean hasRows;
 
   BucketContents(BackupConnection connection, BackupHeader header) {
@@ -80,6 +81,7 @@ final class BucketContents {
   /** Must precede every listing. */
   void addRows(BackupPage page) {
     hasRows |= page.hasRows();
+    importedEtagsByKey.putAll(page.getRows().getImportedEtagsByKeyMap());
     for (RetainedKey retained : page.getRows().getRetainedKeysList()) {
       (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
     }
@@ -193,6 +195,16 @@ final class BucketContents {
     return (laterIfCopy != laterIfForeign && isWrittenByListGuard(object))
         ? laterIfCopy
         : laterIfForeign;
+  }
+
+  /** Returns whether {@code object} precedes the backup, and became a file only afterwards. */
+  boolean isImportedAfterBackup(ObjectSummary object) {
+    return object.etag().equals(importedEtagsByKey.get(object.key()));
+  }
+
+  /** Records that the backup has a file at {@code key}, which therefore decides that name. */
+  void recordBackedUpFile(String key) {
+    importedEtagsByKey.remove(key);
   }
 
   boolean isWrittenByListGuard(ObjectSummary object) throws IOException {

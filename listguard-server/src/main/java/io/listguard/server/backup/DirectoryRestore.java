@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a restored file refers to an object that the bucket has now, with the ETag that it
  * has now, and no other file refers to that object. A name that the backup hides gets an entry only
- * for an object that was written after the backup.
+ * for an object that was written or imported after the backup.
  */
 final class DirectoryRestore {
   private static final String SUCCESS_NAME = "_SUCCESS";
@@ -109,6 +109,7 @@ final class DirectoryRestore {
             entry.getDirectory().getDirectoryId(), addSubdirectory(slot.getName(), entry));
       } else if (entry.hasFile()) {
         files.put(slot.getName(), entry);
+        bucket.recordBackedUpFile(target.getPrefix() + slot.getName());
       } else {
         // A removal relies on the ownership rows for the objects that it does not cover itself.
         tombstones.put(slot.getName(), bucket.hasRows() ? slot.getRemoval() : ByteString.EMPTY);
@@ -171,7 +172,7 @@ final class DirectoryRestore {
 
   private boolean isAdded(@Nullable ObjectSummary object) throws IOException {
     return object != null
-        && bucket.isWrittenAfterBackup(object)
+        && (bucket.isImportedAfterBackup(object) || bucket.isWrittenAfterBackup(object))
         && (!shadowed || bucket.isWrittenByListGuard(object));
   }
 

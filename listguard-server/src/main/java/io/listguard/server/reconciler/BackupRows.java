@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.PendingImports;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
@@ -171,6 +172,23 @@ public final class BackupRows {
                       return completedFuture(!found.get());
                     }))
         .thenApply(unused -> found.get());
+  }
+
+  public CompletableFuture<PendingImports> listPendingImports() {
+    var imports = PendingImports.newBuilder();
+    return rowFinder
+        .scanRows(
+            List.of(ReconcilerKeys.GLOBAL_PARTITION),
+            Table.IMPORT.newKey(),
+            rows -> {
+              rows.stream()
+                  .map(row -> row.parse(ImportTask.parser()))
+                  .filter(ImportTask::getOnlyEarlierWrites)
+                  .forEach(task -> imports.addDirectoryIds(task.getDirectoryId()));
+              return completedFuture(true);
+            })
+        .thenCompose(unused -> index.takeTimestamp())
+        .thenApply(timestamp -> imports.setTimestamp(timestamp).build());
   }
 
   /** Reads the page of {@code request}, which has a cursor, from one partition. */

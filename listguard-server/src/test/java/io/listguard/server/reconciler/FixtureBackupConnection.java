@@ -50,7 +50,10 @@ final class FixtureBackupConnection implements BackupConnection {
     }
     if (request.hasBeginBackup()) {
       snapshotTaken = false;
-    } else if (request.hasReadPage() && !request.getReadPage().hasCursor() && !snapshotTaken) {
+    } else if (request.hasReadPage()
+        && !request.getReadPage().hasCursor()
+        && !request.getReadPage().getListImports()
+        && !snapshotTaken) {
       snapshotTaken = true;
       afterSnapshot.run();
     }

@@ -171,6 +171,8 @@ class RestoreTest extends RandomWorkloadTestBase {
     fixture = new ReconcilerFixture(1, 200, Map.of(), store -> {});
     fixture.createDirectory("/a");
     fixture.createDirectory("/a/c");
+    // A client's creation returns only after the cutoff of the directory's earlier writes.
+    fixture.world.runFor(CUTOFF_MARGIN.plusSeconds(1));
     fixture.bucket.putObject("a/c/hidden", "hidden");
     fixture.renamePath("/a/c", "/b");
     fixture.applyMutation(
@@ -269,6 +271,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> {});
     fixture.createDirectory("/a");
     fixture.createDirectory("/a/c");
+    fixture.world.runFor(CUTOFF_MARGIN.plusSeconds(1));
     fixture.bucket.putObject("a/c/hidden", "hidden");
     fixture.renamePath("/a/c", "/b");
     fixture.applyMutation(
@@ -735,6 +738,48 @@ class RestoreTest extends RandomWorkloadTestBase {
     restoreBackup(file);
 
     assertThat(fixture.listKeys()).as("keys after the restore").doesNotContain("d/removed");
+  }
+
+  @Test
+  void aRestoreListsTheEarlierWritesOfANewDirectoryExceptTheDeletedOnes() throws IOException {
+    createFiles();
+    fixture.bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    List.of("events/kept", "events/sub/kept", "events/deleted", "events/replaced")
+        .forEach(key -> fixture.bucket.putObject(key, "producer"));
+    fixture.createDirectory("/events");
+    fixture.putFile("/events/deleted", "client");
+    fixture.deletePath("/events/deleted");
+    fixture.putFile("/events/replaced", "client");
+    assertThat(fixture.listKeys()).doesNotContain("events/kept");
+    Path file = writeBackup("backup");
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(10));
+    Map<String, String> expected = readNamespace();
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(expected)
+        .containsKeys("events/kept", "events/sub/kept")
+        .containsEntry("events/replaced", "client")
+        .doesNotContainKey("events/deleted");
+    assertThat(readNamespace()).isEqualTo(expected);
+  }
+
+  @Test
+  @KnownIssue(id = "tools-d 1", failure = "keys after the restore")
+  void aRestoreListsTheUncopiedEarlierWriteOfARenamedDirectory() throws IOException {
+    createFiles();
+    fixture.bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    fixture.isRejected = (methodName, argument) -> methodName.equals("copyObject");
+    fixture.bucket.putObject("events/part", "producer");
+    fixture.createDirectory("/events");
+    fixture.renamePath("/events", "/output");
+    Path file = writeBackup("backup");
+    assertThat(fixture.listKeys()).contains("output/part");
+    replaceCluster();
+    fixture.isRejected = (methodName, argument) -> false;
+    restoreBackup(file);
+
+    assertThat(fixture.listKeys()).as("keys after the restore").contains("output/part");
   }
 
   private void createFiles() {
