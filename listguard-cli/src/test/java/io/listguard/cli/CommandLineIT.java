@@ -189,6 +189,15 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void importOfAnAbsentPathWaitsForTheStoresLag() throws IOException {
+    Result result = runScript("listguard import /unlisted");
+
+    assertThat(result.status).isEqualTo(1);
+    assertThat(result.errors)
+        .containsSubsequence("Waiting up to 2s for the store to list /unlisted", "No such file");
+  }
+
+  @Test
   void awaitConvergedFailsBesideAHiddenObject() throws IOException {
     readOutput("listguard put - /hiding/x < /dev/null");
     // Closing it would stop the cluster.
