@@ -106,7 +106,7 @@ public final class ListingService {
             location ->
                 (page.listing().entryCount == 0
                         ? CompletableFuture.completedFuture(true)
-                        : reader.hasExplicitMarker(location, page.timestamp()))
+                        : reader.hasExplicitMarker(query.path(), location, page.timestamp()))
                     .thenCompose(
                         marked ->
                             marked

@@ -84,6 +84,26 @@ final class MergedReader {
         .whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-read.storeKeyCount));
   }
 
+  /**
+   * Returns the location of {@code path} at {@code timestamp}, with the entries that its
+   * directories have got by adoption since.
+   */
+  CompletableFuture<Location> followAdoptions(
+      NamespacePath path, Location location, long timestamp) {
+    if (!(location instanceof Location.Unindexed unindexed)) {
+      return CompletableFuture.completedFuture(location);
+    }
+    var read = new Read(path, new KeyRange("", ""), NO_WINDOW, timestamp);
+    Position boundary = unindexed.boundary();
+    return read.readLaterWrites(boundary.parent(), boundary.name())
+        .thenCompose(
+            later ->
+                later.changes().isEmpty()
+                    ? CompletableFuture.completedFuture(location)
+                    : followAdoptions(
+                        path, read.followWrite(boundary, later.changes().get(0)), timestamp));
+  }
+
   /** Returns whether {@code write} inserted the object or prefix that the store has at its name. */
   private static boolean isAdoption(IndexedDirectory directory, NamedSlot write) {
     String key = directory.getBackingPrefix() + write.getName();

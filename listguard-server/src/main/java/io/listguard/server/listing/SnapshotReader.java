@@ -60,8 +60,22 @@ final class SnapshotReader {
                         .thenApply(scan -> new PathContents.Authoritative(location, scan)));
   }
 
-  CompletableFuture<Boolean> hasExplicitMarker(Location location, long timestamp) {
-    return overlay.hasExplicitMarker(location, timestamp);
+  /** ListGuard removes a marker from the store only after its directory has got an entry. */
+  CompletableFuture<Boolean> hasExplicitMarker(
+      NamespacePath path, Location location, long timestamp) {
+    return overlay
+        .hasExplicitMarker(location, timestamp)
+        .thenCompose(
+            marked ->
+                marked || !(location instanceof Location.Unindexed)
+                    ? CompletableFuture.completedFuture(marked)
+                    : mergedReader
+                        .followAdoptions(path, location, timestamp)
+                        .thenCompose(
+                            adopted ->
+                                adopted instanceof Location.Directory
+                                    ? overlay.hasExplicitMarker(adopted, timestamp)
+                                    : CompletableFuture.completedFuture(false)));
   }
 
   private CompletableFuture<PathContents> openMerged(

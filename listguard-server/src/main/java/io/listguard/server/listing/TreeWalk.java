@@ -433,7 +433,7 @@ final class TreeWalk {
         return opened;
       }
       return opened.thenCombine(
-          reader.hasExplicitMarker(childLocation, timestamp),
+          reader.hasExplicitMarker(frame.path, childLocation, timestamp),
           (unused, hasMarker) -> {
             // The store may have shown the prefix, and then nothing under it.
             if (!(frame.contents instanceof PathContents.Absent

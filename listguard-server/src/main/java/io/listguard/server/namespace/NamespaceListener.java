@@ -39,6 +39,11 @@ public interface NamespaceListener extends StoreRecords {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns whether a producer's marker has left a directory after {@code timestamp}. */
+  default CompletableFuture<Boolean> hasRemovedMarker(long directoryId, long timestamp) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /**
    * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
    * {@code timeout}. It never fails. Returns the store date after which the call may return, or 0.

@@ -262,7 +262,13 @@ public final class Overlay {
         ? listener
             .hasProtectedMarker(found.directory(), Removal.Kind.EMPTIED_PARENT, timestamp)
             .thenCompose(
-                marked -> marked ? completedFuture(true) : hadAdoptedMarker(found.directory()))
+                marked ->
+                    marked
+                        ? completedFuture(true)
+                        : hadAdoptedMarker(found.directory())
+                            .thenCombine(
+                                listener.hasRemovedMarker(entry.getDirectoryId(), timestamp),
+                                Boolean::logicalOr))
         : completedFuture(entry.getMarkerState() == MarkerState.MARKED);
   }
 

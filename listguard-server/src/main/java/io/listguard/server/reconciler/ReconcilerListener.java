@@ -118,13 +118,23 @@ public final class ReconcilerListener implements NamespaceListener {
   public CompletableFuture<Boolean> hasProtectedMarker(
       IndexedDirectory directory, Removal.Kind kind, long timestamp) {
     return Futures.recover(
-        new MarkerFinder(rows, probe, filter)
+        new MarkerFinder(rows, probe, filter.withSnapshot(timestamp))
             .findMarkers(directory, timestamp)
             .thenApply(
                 markers ->
                     markers.stream().anyMatch(marker -> MarkerFinder.isProtected(marker, kind))),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(StoreView.toRequestException(failure)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasRemovedMarker(long directoryId, long timestamp) {
+    return rows.findRows(List.of(directoryId), rows.rowKeys()::locateRemovedMarker)
+        .thenApply(
+            found ->
+                found.values().stream()
+                    .anyMatch(
+                        row -> RetainedTombstones.parse(row).getCreatedTimestamp() > timestamp));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.server.index.format.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -121,21 +122,54 @@ class AdoptedMarkerTest {
     fixture.bucket.putObject("a", "a");
     fixture.world.runFor(ReconcilerFixture.LAG);
     fixture.renamePath("/t", "/u");
+
+    assertThat(listAround(() -> {}, /* pauseLagCount= */ 4))
+        .containsExactly("u/d/", "u/d/f", "u/kept");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rename, 0",
+    "rename, 6",
+    "delete, 0",
+    "delete, 3",
+    "delete, 6",
+    "delete adopted, 6",
+    "delete parent, 0",
+    "delete parent, 6"
+  })
+  void laterPageKeepsTheMarkerOfADirectoryThatIsRemovedMeanwhile(String call, int pauseLagCount) {
+    fixture.bucket.putObject("a", "a");
+    fixture.bucket.putObject("t/e/f", "f");
+    addDirectory("");
+    if (call.equals("delete adopted")) {
+      fixture.resolveTarget("/t/d/f");
+    }
+    Runnable removal =
+        switch (call) {
+          case "rename" -> () -> fixture.renamePath("/t/d", "/u");
+          case "delete parent" -> () -> fixture.deletePath("/t");
+          default -> () -> fixture.deletePath("/t/d");
+        };
+
+    assertThat(listAround(removal, pauseLagCount))
+        .containsExactly("t/d/", "t/d/f", "t/e/f", "t/kept");
+  }
+
+  /** Returns the second page of a listing, which follows {@code change} and a pause. */
+  private List<String> listAround(Runnable change, int pauseLagCount) {
     var request = ListRequest.newBuilder().setPath("/").setRecursive(true).setMarkers(true);
     var token =
         fixture
             .awaitCall(node -> node.listings().list(request.clone().setLimit(1).build()))
             .message()
             .getContinuationToken();
-    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(4));
-
+    change.run();
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(pauseLagCount));
     var page =
         fixture.awaitCall(
             node -> node.listings().list(request.setContinuationToken(token).build()));
-
-    assertThat(ReconcilerFixture.decodeEntries(page))
-        .map(entry -> entry.toKey())
-        .containsExactly("u/d/", "u/d/f", "u/kept");
+    return ReconcilerFixture.decodeEntries(page).stream().map(entry -> entry.toKey()).toList();
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
@@ -35,10 +36,25 @@ public final class MarkerRows {
     ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
   }
 
+  /** The row has no history, so that of a producer's marker leaves a record for paged listings. */
+  public static void deleteRow(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
+    marker.delete(transaction);
+    if (marker.parse(Marker.parser()).getAdopted()) {
+      recorder
+          .rowKeys()
+          .locateRemovedMarker(ReconcilerKeys.getId(marker))
+          .put(
+              transaction,
+              RetainedTombstone.newBuilder()
+                  .setCreatedTimestamp(recorder.index().getLatestTimestamp())
+                  .build());
+    }
+  }
+
   /** Also releases any other version that is dated before {@code anyBeforeSecond}. */
   public static void releaseMarker(
       Transaction transaction, WorkRecorder recorder, StoredRow marker, long anyBeforeSecond) {
-    marker.delete(transaction);
+    deleteRow(transaction, recorder, marker);
     String key = getObjectKey(marker);
     Marker value = marker.parse(Marker.parser());
     recorder.releaseObjects(

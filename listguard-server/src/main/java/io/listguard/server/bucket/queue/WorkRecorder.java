@@ -178,6 +178,8 @@ public record WorkRecorder(
     var tombstone =
         RetainedTombstone.newBuilder()
             .setCreatedTimestamp(index.getLatestTimestamp())
+            // The row also hides the directory's marker, which an earlier snapshot still has.
+            .setStartTimestamp(index.getLatestTimestamp())
             .setOnlyAtPath(true);
     boolean backedParent = DirectoryIds.isBacked(position.parent().getId());
     if (Removals.isNonRecursive(removal)) {

@@ -3,6 +3,7 @@ package io.listguard.server.bucket.rows;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
@@ -98,6 +99,14 @@ public record ReconcilerKeys(int partitionCount) {
   public RowAddress locateRetainedObject(String objectKey) {
     return new RowAddress(
         getPartition(objectKey), getSiblingOrderKey(Table.RETAINED_TOMBSTONE, objectKey));
+  }
+
+  /**
+   * Locates the row that shows to earlier snapshots that a directory had a producer's marker. It is
+   * the retained tombstone of a reserved key without an object, so that it expires with the others.
+   */
+  public RowAddress locateRemovedMarker(long directoryId) {
+    return locateRetainedObject(NamespacePath.RESERVED_NAME + "/removed-markers/" + directoryId);
   }
 
   /** Locates the row that hides an object key or a prefix only at its own path. */

@@ -197,7 +197,7 @@ public record DirectoryPurger(
     Removal removal = task.getRemoval();
     if (MarkerFinder.isProtected(marker.parse(Marker.parser()), removal.getKind())
         && !MarkerFinder.isDeleted(marker, task.getMarkerDeletedEpochSecond())) {
-      marker.delete(transaction);
+      MarkerRows.deleteRow(transaction, recorder, marker);
       rowKeys.locateOwnershipRow(MarkerRows.getObjectKey(marker)).delete(transaction);
     } else {
       long anyBeforeSecond = 0;
