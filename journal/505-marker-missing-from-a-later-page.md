@@ -20,6 +20,6 @@ Another independent tester (a model) found that the marker was still omitted if 
 | A directory without an entry at the snapshot was only looked up in the store. | The listing follows its later adoption, as it does for its children. |
 | A deleted directory has no current entry. | The removal of a producer's marker row leaves a record under the directory's id, which expires as a retained tombstone does. |
 
-**Test.** Four of the first five cases of `AdoptedMarkerTest.laterPageKeepsTheMarkerOfADirectoryThatIsRemovedMeanwhile` failed without the fix. Three more were added with it.
+**Test.** Four of the first five cases of `AdoptedMarkerTest.laterPageKeepsTheMarkerOfADirectoryThatIsRemovedMeanwhile` failed without the fix. Three more were added with it. The tester's script passes.
 
 **Cost.** One row for 240 L for each such marker. A gateway listing makes one more index read for each directory from the store that has no marker. Not timed.
