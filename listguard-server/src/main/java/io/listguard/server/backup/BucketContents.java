@@ -21,8 +21,10 @@ import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RetainedKey;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.rows.CopyOrigin;
 import io.listguard.server.bucket.rows.Removals;
+import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
@@ -71,6 +73,7 @@ final class BucketContents {
   private final Set<String> uncomparedPrefixes = new ConcurrentSkipListSet<>();
   private final Map<String, Boolean> hasObjectByDirectoryKey = new ConcurrentHashMap<>();
   private final Map<String, String> importedEtagsByKey = new ConcurrentHashMap<>();
+  private final ListMultimap<String, FallbackCopy> fallbackCopies = ArrayListMultimap.create();
   private boolean hasRows;
 
   BucketContents(BackupConnection connection, BackupHeader header) {
@@ -82,6 +85,10 @@ final class BucketContents {
   void addRows(BackupPage page) {
     hasRows |= page.hasRows();
     importedEtagsByKey.putAll(page.getRows().getImportedEtagsByKeyMap());
+    for (ByteString row : page.getRows().getFallbackCopiesList()) {
+      FallbackCopy copy = Rows.parse(FallbackCopy.parser(), row);
+      fallbackCopies.put(copy.getSourceKey(), copy);
+    }
     for (RetainedKey retained : page.getRows().getRetainedKeysList()) {
       (retained.getPrefix() ? retainedPrefixes : retainedObjects).put(retained.getKey(), retained);
     }
@@ -263,6 +270,11 @@ final class BucketContents {
                 stagedByEtag.put(object.etag(), object);
               });
     }
+  }
+
+  /** Returns the backup's rows of the fallback copies of {@code key}, whose objects may be gone. */
+  List<FallbackCopy> getFallbackCopies(String key) {
+    return fallbackCopies.get(key);
   }
 
   /** Returns a reconciler's staging object that no other file has or will take. */

@@ -6,6 +6,8 @@ import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.rows.FallbackCopies;
+import io.listguard.server.namespace.KeyAbsence;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import java.io.IOException;
@@ -91,7 +93,28 @@ record FileLocator(BucketContents bucket) {
       return renamed.build();
     }
     staged = bucket.hasCopyOrigins() ? null : bucket.takeStagedCopy(backedUp.getEtag());
-    return staged == null ? null : switchToObject(file, staged);
+    return staged == null ? findCopiedOverwrite(file, renameSecond) : switchToObject(file, staged);
+  }
+
+  /**
+   * Returns the entry for a staged copy of a direct overwrite that preceded the rename of {@code
+   * file}, and that its entry does not have yet. Such a copy has the overwrite's origin.
+   */
+  private @Nullable Entry findCopiedOverwrite(Entry file, long renameSecond) {
+    FileEntry backedUp = file.getFile();
+    KeyAbsence absence =
+        backedUp.getRenameEpochSecond() == 0
+            ? new KeyAbsence(0, 0)
+            : new KeyAbsence(
+                backedUp.getAbsenceStartEpochSecond(), backedUp.getAbsenceEndEpochSecond());
+    return FallbackCopies.selectForFile(
+            bucket.getFallbackCopies(backedUp.getObjectKey()), file, renameSecond, absence)
+        .map(copy -> toFile(FallbackCopies.toSourceSummary(copy)))
+        .flatMap(
+            overwrite ->
+                Optional.ofNullable(bucket.takeStagedCopy(CopyOrigin.ofFile(overwrite)))
+                    .map(staged -> switchToObject(overwrite, staged)))
+        .orElse(null);
   }
 
   private static boolean hasContent(ObjectSummary object, FileEntry file) {

@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.Marker;
 import io.listguard.server.bucket.proto.ReleasedObject;
@@ -51,7 +52,12 @@ public final class BackupRows {
 
   /** In the order in which an object passes through them, so that a scan misses none. */
   private static final List<Table> TABLES =
-      List.of(Table.RELEASED_OBJECT, Table.CLAIM, Table.OWNED_OBJECT, Table.RETAINED_TOMBSTONE);
+      List.of(
+          Table.FALLBACK_COPY,
+          Table.RELEASED_OBJECT,
+          Table.CLAIM,
+          Table.OWNED_OBJECT,
+          Table.RETAINED_TOMBSTONE);
 
   public static final RowCursor RETAINED_CURSOR =
       RowCursor.newBuilder().setTableIndex(TABLES.indexOf(Table.RETAINED_TOMBSTONE)).build();
@@ -312,7 +318,11 @@ public final class BackupRows {
 
   private static void addRow(RowPage.Builder page, StoredRow row) {
     ByteString rowKey = row.address().key();
-    if (Table.RELEASED_OBJECT.contains(rowKey)) {
+    if (Table.FALLBACK_COPY.contains(rowKey)) {
+      if (row.parse(FallbackCopy.parser()).getCutoffEpochSecond() != 0) {
+        page.addFallbackCopies(row.value());
+      }
+    } else if (Table.RELEASED_OBJECT.contains(rowKey)) {
       String prefix = ReconcilerKeys.getParentPrefix(ReconcilerKeys.getObjectKey(row));
       row.parse(ReleasedObject.parser())
           .getVersionsMap()

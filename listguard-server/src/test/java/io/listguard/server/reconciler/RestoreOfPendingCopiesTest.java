@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
@@ -97,6 +98,40 @@ class RestoreOfPendingCopiesTest {
     fixture.deletePath("/lost+found-2");
     fixture.assertConvergesTo(Map.of("a/late", "late", "b/f", "a/f", "g", "rewritten"));
     assertThat(fixture.listKeys()).containsExactly("a/", "a/late", "b/", "b/f", "g");
+  }
+
+  /** With {@code blocked}, the file leaves its fallback copy for a staging key after the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedFileIsRestoredFromTheCopyOfAnOverwriteThatItsEntryMisses(boolean blocked)
+      throws IOException {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("a/f", "first"));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/a"));
+    fixture.world.runFor(LAG.multipliedBy(4));
+    fixture.bucket.putObject("a/f", "second job");
+    fixture.world.runFor(LAG.multipliedBy(2));
+    fixture.renamePath("/a/f", "/a/g");
+    fixture.world.runFor(Duration.ofSeconds(4));
+    fixture.bucket.putObject("a/f", "third");
+    if (blocked) {
+      fixture.bucket.putObject("a/g", "blocker");
+    }
+    Path file = directory.resolve("backup");
+    BackupWriter.writeBackup(connection, file);
+    if (blocked) {
+      fixture.world.runFor(LAG.multipliedBy(30));
+    }
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+
+    Restore.restoreBackup(connection, file, differences::add);
+
+    assertThat(fixture.listKeys()).contains("a/g");
+    assertThat(fixture.readFile("/a/g")).isEqualTo("second job");
+    fixture.awaitIdle("/a");
+    assertThat(fixture.bucket.getContents())
+        .containsEntry("a/f", "third")
+        .containsEntry("a/g", blocked ? "blocker" : "second job");
   }
 
   @Test
