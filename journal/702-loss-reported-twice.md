@@ -8,8 +8,10 @@ ID: K1. Found by: the simulation, in seeds 100,000 to 199,999 at 4040fc5.
   In the second, the reconciler had deleted the version, 6 s after its write, before the fallback copy read it.
   Two more seeds of e336d5f, 9488 and, without faults, 3368, have the same history.
   In seed 42110 of 6dec016 a delete's fallback copy read a rewrite of the same bytes, and its DELETE then removed that rewrite, 6 s after the write.
-- **The checker was wrong.** In seeds 9488 and 42110 it had counted the DELETE at the producer's key as an unavoidable loss, and so no longer required the version anywhere.
-  It then reported the DELETE of a staging object to which no file refers, although it fails a run that leaves such an object. Deleting the copy and keeping it both failed.
-- **Fix.** The DELETE of a staging key is no second violation if an earlier removal of the same version was counted as unavoidable. The conditions for that count are unchanged, and the loss itself is K1.
-  With only this change, both seeds passed with one counted loss each. Seeds 5984, 70406 and 71816 of entry 705, which also end in the DELETE of a fallback copy, still failed.
+- **The second report is the checker's mistake.** In seeds 9488 and 42110 it counted the DELETE at the producer's key as an unavoidable loss, and so no longer required the version anywhere.
+  It then reported the DELETE of a staging object that the reconciler no longer needed, and that G8 forbids it to keep.
+- **Attempt, reverted.** The checker skipped the DELETE of a staging key if an earlier removal of that version was counted. Both seeds then passed with one counted loss each, and three seeds of entry 705 still failed.
+  An independent reader (a model) agreed that the old report is wrong, but found the new check less strict: it would also skip the wrong DELETE of a copy from which a listed file is read.
+  The checker reads nothing from the index, and a listing does not tell two empty files apart, so it cannot see whether a file refers to the copy at that time.
+- **Fix.** None beyond K1's. The checker is as it was, so such a seed still fails.
 - **Test.** `DirectWriteLossTest.newObjectThatNoRequestShowsIsNotOverwritten` is expected to fail.

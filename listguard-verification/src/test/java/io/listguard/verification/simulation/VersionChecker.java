@@ -3,7 +3,6 @@ package io.listguard.verification.simulation;
 import static io.listguard.verification.simulation.RecordedCall.NEVER;
 import static io.listguard.verification.simulation.RecordedCall.formatTime;
 
-import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.verification.history.ListedEntry;
 import io.listguard.verification.history.Violation;
 import io.listguard.verification.simulation.BucketHistory.Occupant;
@@ -43,7 +42,7 @@ record VersionChecker(
   List<Violation> checkRemovals() {
     List<Violation> violations = new ArrayList<>();
     for (Removal removal : history.getRemovals()) {
-      if (!isRequested(removal) && !isUnavoidable(removal) && !repeatsCountedLoss(removal)) {
+      if (!isRequested(removal) && !isUnavoidable(removal)) {
         violations.add(
             new Violation(
                 Violation.Kind.OBJECT_LOST,
@@ -56,22 +55,6 @@ record VersionChecker(
       }
     }
     return violations;
-  }
-
-  /**
-   * Returns whether {@code removal} deletes a staging copy of a version whose loss has already been
-   * counted as unavoidable. No file refers to that copy, so G8 requires its DELETE.
-   */
-  private boolean repeatsCountedLoss(Removal removal) {
-    return StagingKeys.isStagingKey(removal.key())
-        && removal.replacement() == null
-        && history.getRemovals().stream()
-            .anyMatch(
-                earlier ->
-                    earlier.version().equals(removal.version())
-                        && earlier.nanos() < removal.nanos()
-                        && !isRequested(earlier)
-                        && isUnavoidable(earlier));
   }
 
   private boolean isRequested(Removal removal) {
