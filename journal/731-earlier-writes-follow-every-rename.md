@@ -20,6 +20,6 @@ An import lists every path that its directory has had, and a tombstone under any
 **What remains.** The object stays hidden, and `fsck` names it, in these cases. No fix was attempted for the last three.
 
 - Its directory gets a tenth path before the import. `earlierWriteFollowsTenRenames` is expected to fail.
-- The directory passes through a temporary directory, where a recursive delete leaves no retained tombstone.
+- Its directory is in, or passes through, a temporary directory, where a recursive delete leaves no retained tombstone. `earlierWriteInASubdirectoryOfATemporaryDirectoryIsListed` is expected to fail.
 - The rename reads the imports just before a concurrent creation or rename commits one. A transaction has no condition on a range of rows.
-- The object is a directory marker.
+- The object is a directory marker. `newDirectoryHidesNoEarlierMarker` is expected to fail.

@@ -338,6 +338,28 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void earlierWriteInASubdirectoryOfATemporaryDirectoryIsListed() {
+    bucket.putObject("staging/day/_temporary/task/direct", "second job");
+    world.await(client.createDirectoryAsync("/staging/day"));
+
+    assertEarlierWriteIsOnlyAt("staging/day/_temporary/task/direct");
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier marker")
+  void newDirectoryHidesNoEarlierMarker() {
+    bucket.putObject("staging/day/hour/", "");
+    world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(LAG.multipliedBy(30));
+
+    assertThat(world.await(client.listAsync("/staging/day", ListOptions.RECURSIVE)))
+        .as("the earlier marker")
+        .map(ListingEntry::toKey)
+        .containsExactly("hour/");
+  }
+
+  @Test
   @KnownIssue(id = "K11 (d)", failure = "the overwritten earlier write")
   void earlierWriteThatIsOverwrittenBeforeItsImportIsListed() {
     bucket.putObject("staging/day/direct", "second job");
