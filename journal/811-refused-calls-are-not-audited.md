@@ -8,3 +8,5 @@ ID: tools-d 3. Found by an independent tester (a model).
 - **First attempt.** The client's change alone left the gateway's read-only users out, as the tester's script showed.
 - **Test.** `GatewayUsersIT.auditLogIncludesCallsThatLackTheWriteRight` failed before the fix.
 - **Cost.** One more request for each such refusal. A client of an earlier release, and a rename that also creates its parents, still send none.
+- **What remains (review-j 1).** Another independent tester (a model) showed that a gateway's rename is refused earlier, and unrecorded, at the lookup of its source or the creation of its destination's parent.
+  No fix was tried. `GatewayUsersIT.auditLogIncludesARenameOfAnUnreadableSource` is expected to fail.

@@ -16,6 +16,7 @@ import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.Right;
 import io.listguard.server.NodeSettings;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -269,6 +270,26 @@ class GatewayUsersIT {
         .containsPattern("user-31.*PERMISSION_DENIED.*delete.*/refused/file")
         .containsPattern("user-31.*PERMISSION_DENIED.*rename.*/refused/file.*/refused/other");
     assertThat(fixture.client().lookup("/refused/file").isDirectory()).isFalse();
+  }
+
+  @Test
+  @KnownIssue(id = "review-j 1", failure = "audit line of the refused rename")
+  void auditLogIncludesARenameOfAnUnreadableSource() throws IOException {
+    putObject(fixture.gateway(), "unreadable/file");
+    try (S3Client user = createUser(describeUser(33, Right.RIGHT_WRITE, "/scratch"))) {
+      assertThatThrownBy(
+              () ->
+                  user.renameObject(
+                      call ->
+                          call.bucket(fixture.bucket())
+                              .key("scratch/file")
+                              .renameSource("unreadable/file")))
+          .hasMessageContaining("403");
+    }
+
+    assertThat(readAuditLogs())
+        .as("audit line of the refused rename")
+        .containsPattern("user-33.*PERMISSION_DENIED.*rename.*/unreadable/file");
   }
 
   private static String readAuditLogs() throws IOException {
