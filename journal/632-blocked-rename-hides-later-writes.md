@@ -18,6 +18,6 @@ The checker asks for a key's backlog only after it has read every listed file, w
 
 **What remains.** A later write stays hidden, and its backlog pending, until the rename ends in these cases:
 
-- It has the key of a blocked file, or the directory's own marker is blocked.
+- It has the key of a blocked file, or the directory's own marker is blocked. `blockedRenameHidesNoLaterWriteAtTheKeyOfItsBlockedFile` is expected to fail.
 - Over 2,048 objects are still under the old path, which bounds the transaction.
 - A client has since created and deleted a file at the old path. `blockedRenameHidesNoLaterWriteUnderTheNameOfADeletedFile` is expected to fail.

@@ -105,6 +105,16 @@ class StoreLimitsTest {
   }
 
   @Test
+  @KnownIssue(id = "simulation 4", failure = "the write at the blocked key")
+  void blockedRenameHidesNoLaterWriteAtTheKeyOfItsBlockedFile() {
+    renameArchivedObject("d/archived");
+    bucket.putObject("d/archived", "later");
+    fixture.world.runFor(LAG.multipliedBy(30));
+
+    assertThat(fixture.listKeys()).as("the write at the blocked key").contains("d/archived");
+  }
+
+  @Test
   void writeThatABlockedRenameHidesHasNotConverged() {
     renameArchivedObject("d/archived");
     bucket.putObject("d/day/later", "content");
