@@ -15,6 +15,7 @@ A snapshot is deleted once the ownership object has the index's protections, and
 One object for each path: a late delete could remove a repeated protection.
 
 **Tests.** `RestoreOfAccessRulesTest.aProtectionAfterTheBackupSurvivesTwoRestores` (with no pause before the loss) and `aProtectionInAStoreOutageIsEnforcedButNotAcknowledged` failed without the fix.
+The script then passed in its one run, as did a cluster of real processes that was killed right after `protect`.
 
 **Cost.** One PUT for each change, and one LIST in each ownership check of a cluster that has had a protection or a predecessor.
 In a store outage `protect` still takes effect, but exits with 3 and asks to be repeated, as `token revoke` does. `unprotect` needs no store.

@@ -15,6 +15,6 @@ Waiting before the timestamp leaves the same gap for the directories that are cr
 **What remains.** If the directory was also renamed before the backup, the file is restored only once its copy has reached the new key. Otherwise its object is reported and kept.
 That needs the later entry itself in the backup, and a later subdirectory can be one that the backup has elsewhere. It was not built. `RestoreTest.aRestoreListsTheUncopiedEarlierWriteOfARenamedDirectory` is expected to fail.
 
-**Test.** `RestoreTest.aRestoreListsTheEarlierWritesOfANewDirectoryExceptTheDeletedOnes` failed without the fix. 300 seeds of `RestoreModelTest` passed with it.
+**Test.** `RestoreTest.aRestoreListsTheEarlierWritesOfANewDirectoryExceptTheDeletedOnes` failed without the fix. 300 seeds of `RestoreModelTest` passed with it, as did the tester's script.
 
 **Cost.** A backup that follows a directory's creation in a merged one waits for about a lag bound, and reads that subtree twice. The file has one more field, which earlier commands ignore.
