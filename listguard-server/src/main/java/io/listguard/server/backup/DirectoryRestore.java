@@ -12,6 +12,7 @@ import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import java.io.IOException;
@@ -428,7 +429,7 @@ final class DirectoryRestore {
     }
     if (needsCopy(candidates.name(), file)) {
       return new FileLocator(bucket)
-          .locateDisplaced(file, object, backedUp.get().getRenameSecond(file));
+          .locateDisplaced(file, object, new Position(backedUp.get(), candidates.name()));
     }
     return object == null ? null : new FileLocator(bucket).followObject(file, object);
   }

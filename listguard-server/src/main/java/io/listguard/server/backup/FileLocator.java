@@ -8,6 +8,7 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.rows.CopyOrigin;
 import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.namespace.KeyAbsence;
+import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import java.io.IOException;
@@ -34,13 +35,14 @@ record FileLocator(BucketContents bucket) {
    * Returns the entry for a file that was waiting for its copy, or null if it is gone.
    *
    * @param object is at the file's natural key
-   * @param renameSecond the store's date of the rename that took the file away from its key, or 0
+   * @param position that of the file in the backup
    */
-  @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object, long renameSecond)
+  @Nullable Entry locateDisplaced(Entry file, @Nullable ObjectSummary object, Position position)
       throws IOException {
+    long renameSecond = position.parent().getRenameSecond(file);
     bucket.addOwnedSecond(
         file.getFile().getObjectKey(), Math.max(renameSecond, StoreView.getObjectSecond(file)));
-    Entry source = findSource(file, renameSecond);
+    Entry source = findSource(file, renameSecond, KeyAbsence.find(position, file));
     if (object == null) {
       return source;
     }
@@ -67,13 +69,18 @@ record FileLocator(BucketContents bucket) {
             : hasNoOtherObject || hasContent(copy.summary(), file.getFile()));
   }
 
-  private @Nullable Entry findSource(Entry file, long renameSecond) throws IOException {
-    ObjectSummary staged = bucket.takeStagedCopy(CopyOrigin.ofFile(file));
+  private @Nullable Entry findSource(Entry file, long renameSecond, KeyAbsence absence)
+      throws IOException {
+    FileEntry backedUp = file.getFile();
+    ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
+    // A fallback copy may have read a stale version.
+    ObjectSummary staged =
+        source != null && isRenamedOverwrite(source, file, renameSecond, absence)
+            ? null
+            : bucket.takeStagedCopy(CopyOrigin.ofFile(file));
     if (staged != null) {
       return switchToObject(file, staged);
     }
-    FileEntry backedUp = file.getFile();
-    ObjectSummary source = bucket.findUnreferenced(backedUp.getObjectKey());
     if (backedUp.getObjectKey().isEmpty()
         || (source != null && source.key().startsWith(BackupSupport.STAGING_PREFIX))) {
       return file;
@@ -93,22 +100,31 @@ record FileLocator(BucketContents bucket) {
       return renamed.build();
     }
     staged = bucket.hasCopyOrigins() ? null : bucket.takeStagedCopy(backedUp.getEtag());
-    return staged == null ? findCopiedOverwrite(file, renameSecond) : switchToObject(file, staged);
+    return staged == null
+        ? findCopiedOverwrite(file, renameSecond, absence)
+        : switchToObject(file, staged);
+  }
+
+  /**
+   * Returns whether {@code object}, at the old key of {@code file}, replaced it before its rename.
+   */
+  private static boolean isRenamedOverwrite(
+      ObjectSummary object, Entry file, long renameSecond, KeyAbsence absence) {
+    long second = object.lastModified().getEpochSecond();
+    return !object.key().startsWith(BackupSupport.STAGING_PREFIX)
+        && !hasContent(object, file.getFile())
+        && second >= StoreView.getObjectSecond(file)
+        && second <= renameSecond
+        && !absence.contains(second);
   }
 
   /**
    * Returns the entry for a staged copy of a direct overwrite that preceded the rename of {@code
    * file}, and that its entry does not have yet. Such a copy has the overwrite's origin.
    */
-  private @Nullable Entry findCopiedOverwrite(Entry file, long renameSecond) {
-    FileEntry backedUp = file.getFile();
-    KeyAbsence absence =
-        backedUp.getRenameEpochSecond() == 0
-            ? new KeyAbsence(0, 0)
-            : new KeyAbsence(
-                backedUp.getAbsenceStartEpochSecond(), backedUp.getAbsenceEndEpochSecond());
+  private @Nullable Entry findCopiedOverwrite(Entry file, long renameSecond, KeyAbsence absence) {
     return FallbackCopies.selectForFile(
-            bucket.getFallbackCopies(backedUp.getObjectKey()), file, renameSecond, absence)
+            bucket.getFallbackCopies(file.getFile().getObjectKey()), file, renameSecond, absence)
         .map(copy -> toFile(FallbackCopies.toSourceSummary(copy)))
         .flatMap(
             overwrite ->

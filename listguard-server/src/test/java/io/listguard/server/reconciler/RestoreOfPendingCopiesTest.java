@@ -24,6 +24,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreOfPendingCopiesTest {
@@ -105,9 +106,7 @@ class RestoreOfPendingCopiesTest {
   @ValueSource(booleans = {false, true})
   void renamedFileIsRestoredFromTheCopyOfAnOverwriteThatItsEntryMisses(boolean blocked)
       throws IOException {
-    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("a/f", "first"));
-    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/a"));
-    fixture.world.runFor(LAG.multipliedBy(4));
+    importFirstJob();
     fixture.bucket.putObject("a/f", "second job");
     fixture.world.runFor(LAG.multipliedBy(2));
     fixture.renamePath("/a/f", "/a/g");
@@ -132,6 +131,50 @@ class RestoreOfPendingCopiesTest {
     assertThat(fixture.bucket.getContents())
         .containsEntry("a/f", "third")
         .containsEntry("a/g", blocked ? "blocker" : "second job");
+  }
+
+  private void importFirstJob() {
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("a/f", "first"));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/a"));
+    fixture.world.runFor(LAG.multipliedBy(4));
+  }
+
+  private void backUpAndRestore() throws IOException {
+    Path file = directory.resolve("backup");
+    BackupWriter.writeBackup(connection, file);
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+    Restore.restoreBackup(connection, file, differences::add);
+  }
+
+  @Test
+  void renamedFileIsRestoredWithAnOverwriteThatItsFallbackCopyMissed() throws IOException {
+    importFirstJob();
+    fixture.bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    fixture.bucket.putObject("a/f", "second job");
+    fixture.renamePath("/a/f", "/a/g");
+    assertThat(fixture.bucket.getContents()).containsValue("first");
+
+    backUpAndRestore();
+
+    assertThat(fixture.readFile("/a/g")).isEqualTo("second job");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/a/f, /b", "/a, /b/f"})
+  void renamedFileIsRestoredWithoutAWriteFromBeforeItsRollback(String path, String finalPath)
+      throws IOException {
+    importFirstJob();
+    fixture.renamePath(path, "/_temporary");
+    fixture.world.runFor(Duration.ofSeconds(4));
+    fixture.bucket.putObject("a/f", "second job");
+    fixture.renamePath("/_temporary", path);
+    fixture.world.runFor(Duration.ofSeconds(4));
+    fixture.renamePath(path, "/b");
+
+    backUpAndRestore();
+
+    assertThat(fixture.readFile(finalPath)).isEqualTo("first");
   }
 
   @Test
