@@ -63,6 +63,13 @@ class SimulationTest {
     assertThat(report.violations()).as(report::describeFailure).isEmpty();
   }
 
+  @Test
+  void deleteInARenamedDirectoryHidesNoLaterWriteAtItsOldKey() {
+    Simulation.Report report = Simulation.runSeed(13121);
+
+    assertThat(report.violations()).as(report::describeFailure).isEmpty();
+  }
+
   /** Only without faults must the requests before a reply succeed. */
   @Test
   void directWritersWithoutFaultsKeepEveryGuarantee() {

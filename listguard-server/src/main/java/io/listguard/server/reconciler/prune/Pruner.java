@@ -22,6 +22,7 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.StoreRecords;
 import java.util.ArrayList;
@@ -123,6 +124,7 @@ public record Pruner(
     // The objects under a locked prefix may belong to another directory.
     return rowFinder
         .isPrefixLocked(prefix)
+        .thenCompose(locked -> locked ? completedFuture(true) : hasStalePrefix(view))
         .thenCombine(
             new EarlierWriteTasks(rowFinder).hasRenamedImport(view.prefix()), Boolean::logicalOr)
         .thenCompose(locked -> findUnreferenced(locked ? List.of() : tombstones))
@@ -132,6 +134,21 @@ public record Pruner(
                 view.merged() ? findUnreadable(unlisted, changes) : completedFuture(unlisted))
         .thenCompose(this::findUnreferenced)
         .thenCompose(verified -> retainDirectories(verified).thenApply(unused -> verified));
+  }
+
+  /**
+   * Returns whether a renamed directory has been imported since {@code view}, which ends the lock
+   * of its backing prefix. Its tombstones then hide other keys.
+   */
+  private CompletableFuture<Boolean> hasStalePrefix(DirectoryView view) {
+    if (view.getHiddenPrefix().equals(view.prefix())) {
+      return completedFuture(false);
+    }
+    Index index = recorder.index();
+    return index
+        .takeTimestamp()
+        .thenCompose(now -> index.getDirectories().isMerged(view.directory().getId(), now))
+        .thenApply(merged -> !merged);
   }
 
   private CompletableFuture<List<Tombstone>> findUnreferenced(List<Tombstone> tombstones) {
