@@ -17,9 +17,15 @@ An import lists every path that its directory has had, and a tombstone under any
 
 **Cost.** Two reads in partition 0 for each call that renames a directory outside a temporary one. For each import that it affects, a path lookup, up to two rows there, and one LIST later. None was timed.
 
-**What remains.** The object stays hidden, and `fsck` names it, in these cases. No fix was attempted for the last three.
+**A bug of that fix (review-i 1).** An independent tester (a model) moved 3,000 subdirectories of a new directory into a table in one batch. A rename of that table then timed out.
+By reading, it rewrote 3,000 imports, and conflicted with each one that the importer dated or ended. A call that affects over 64 imports now moves only those whose own directory it renames first, as before this entry.
+`renameMovesABoundedNumberOfImports` failed without that.
 
+**What remains.** The object stays hidden, and `fsck` names it, in these cases. No fix was attempted for the last four.
+
+- A rename affects over 64 imports. `earlierWriteFollowsARenameAboveManyImports` is expected to fail.
 - Its directory gets a tenth path before the import. `earlierWriteFollowsTenRenames` is expected to fail.
 - Its directory is in, or passes through, a temporary directory, where a recursive delete leaves no retained tombstone. `earlierWriteInASubdirectoryOfATemporaryDirectoryIsListed` is expected to fail.
 - The rename reads the imports just before a concurrent creation or rename commits one. A transaction has no condition on a range of rows.
+- After the write, a delete covers its name in another directory that has one of its paths then (review-i 2). Retained tombstones are kept by path. `deleteInAnotherDirectoryOfItsLaterPathHidesNoEarlierWrite` is expected to fail.
 - The object is a directory marker. `newDirectoryHidesNoEarlierMarker` is expected to fail.

@@ -44,6 +44,9 @@ public final class RenamedImports {
   /** Each rename of a subdirectory adds an import, so a loop of renames needs a bound. */
   private static final int MAX_PREFIX_COUNT = 9;
 
+  /** A rename must not grow with its subtree, and conflicts with each import that it moves. */
+  private static final int MAX_IMPORT_COUNT = 64;
+
   /** An import whose {@code directory} is at its prefix. */
   private record PendingImport(StoredRow row, ImportTask task, IndexedDirectory directory) {}
 
@@ -83,13 +86,25 @@ public final class RenamedImports {
     String commonPrefix = Strings.commonPrefix(movesBySource.firstKey(), movesBySource.lastKey());
     return new EarlierWriteTasks(retained.rows())
         .findOverlapping(ReconcilerKeys.getParentPrefix(commonPrefix))
-        .thenCompose(rows -> locateImports(rows.stream().filter(this::isAffected).toList()))
+        .thenCompose(rows -> locateImports(selectImports(rows)))
         .thenCompose(
             imports -> {
               List<MovedImport> movedImports = new ArrayList<>();
               imports.forEach(pending -> planMoves(transaction, pending, movedImports));
               return queueImports(transaction, movedImports);
             });
+  }
+
+  /** Above the limit, only the first rename of an import's own directory is followed. */
+  private List<StoredRow> selectImports(List<StoredRow> rows) {
+    List<StoredRow> affected = rows.stream().filter(this::isAffected).toList();
+    List<StoredRow> firstRenames = affected.stream().filter(this::isFirstRename).toList();
+    return affected.size() - firstRenames.size() <= MAX_IMPORT_COUNT ? affected : firstRenames;
+  }
+
+  private boolean isFirstRename(StoredRow row) {
+    ImportTask task = row.parse(ImportTask.parser());
+    return !task.hasSource() && movesBySource.containsKey(task.getPrefix());
   }
 
   private boolean isAffected(StoredRow row) {

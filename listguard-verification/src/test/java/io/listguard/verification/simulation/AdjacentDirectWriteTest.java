@@ -9,16 +9,21 @@ import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Futures;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -357,6 +362,52 @@ class AdjacentDirectWriteTest {
         .as("the earlier marker")
         .map(ListingEntry::toKey)
         .containsExactly("hour/");
+  }
+
+  @Test
+  void renameMovesABoundedNumberOfImports() {
+    renameAboveManyImports();
+
+    var request = OverlayRequest.newBuilder().setGetBacklog("/archive").setNeedsImportCount(true);
+    assertThat(world.await(client.sendOverlayAsync(request.build(), LAG)).getBacklog())
+        .extracting(Backlog::getImportCount, InstanceOfAssertFactories.LONG)
+        .as("the imports under the new path")
+        .isLessThan(64);
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void earlierWriteFollowsARenameAboveManyImports() {
+    bucket.putObject("new/0/direct", "second job");
+    renameAboveManyImports();
+
+    assertEarlierWriteIsOnlyAt("archive/0/direct");
+  }
+
+  /** The batch adds an import for each of its subdirectories. */
+  private void renameAboveManyImports() {
+    world.await(client.createDirectoryAsync("/table"));
+    world.await(client.createDirectoryAsync("/new"));
+    var batch = new Batch();
+    List<Integer> numbers = IntStream.range(0, 70).boxed().toList();
+    world.await(Futures.runAll(numbers, number -> client.createDirectoryAsync("/new/" + number)));
+    numbers.forEach(
+        number -> batch.rename("/new/" + number, "/table/" + number, /* overwrite= */ false));
+    world.await(client.applyAsync(batch));
+    world.await(client.renameAsync("/table", "/archive"));
+  }
+
+  @Test
+  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  void deleteInAnotherDirectoryOfItsLaterPathHidesNoEarlierWrite() {
+    world.await(client.createDirectoriesAsync("/output/hour"));
+    bucket.putObject("new/hour/direct", "second job");
+    world.await(client.createDirectoryAsync("/new"));
+    world.await(client.deleteAsync("/output/hour", DeleteMode.RECURSIVE));
+    world.await(client.deleteAsync("/output", DeleteMode.RECURSIVE));
+    world.await(client.renameAsync("/new", "/output"));
+
+    assertEarlierWriteIsOnlyAt("output/hour/direct");
   }
 
   @Test
