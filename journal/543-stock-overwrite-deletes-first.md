@@ -14,6 +14,6 @@ ID: K13. Found by: the manual's own limits.
 - **Cost.** Two listings of the old directory, and the reconciler may copy its files to their backup keys. The job fails if a file appears in its output between Spark's delete and the job setup.
   A rollback omits a producer's objects that the store does not list yet directly in that directory.
 - **What remains.** After a killed driver, a failed job commit, or another job's commit, the old files stay in the backup. An append and a partition overwrite leave the same kind of files, and only the first permits a rollback.
-  `ConcurrentSparkJobsIT.failedStockOverwriteBesideAnAppendKeepsTheOldRows` is expected to fail. docs/using/spark.md lists the jobs whose old files are still deleted first.
+  `ConcurrentSparkJobsIT.failedStockOverwriteBesideAnAppendKeepsTheOldRows` is expected to fail. docs/using/spark.md lists the jobs whose old files are still deleted first (`failedOverwriteWithSparksOwnProtocolKeepsTheOldRows`).
 - **Not built.** Making version 1 the default of an unknown engine was rejected from reading: its jobs may share `_temporary/0`, where one job's cleanup deletes another's committed tasks without an error.
   Hive moves a table's files itself, after the committer has ended (connectors 7), so an insert in Hive format is still not atomic.

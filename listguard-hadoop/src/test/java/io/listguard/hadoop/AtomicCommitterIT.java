@@ -67,7 +67,7 @@ class AtomicCommitterIT {
   @Test
   void insertThatPassedItsCheckBeforeARedefinitionPublishesNothing() throws IOException {
     fileSystem.mkdirs(table);
-    var marker = new RedefinitionMarker(fileSystem, table);
+    var marker = new RedefinitionMarker(fileSystem, table, "overwrite");
     TaskAttemptContext context = driver.context();
     var insert =
         new AtomicCommitter(table, context, "insert") {

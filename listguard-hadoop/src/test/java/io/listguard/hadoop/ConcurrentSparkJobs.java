@@ -21,6 +21,7 @@ import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
+import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol;
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat;
 import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.sources.CreatableRelationProvider;
@@ -326,7 +327,9 @@ public final class ConcurrentSparkJobs {
                 CompletableFuture.runAsync(insert, task -> new Thread(task).start()).join();
               }
             });
-    runAlone(() -> createWriter("new", "1", "overwrite").format("json").saveAsTable(table));
+    // With a shuffle, Spark 4 commits the job and creates the entry in different threads.
+    Dataset<Row> rows = spark.sql(select("new", "1")).repartition(2);
+    runAlone(() -> createOverwrite(rows).partitionBy("day").format("json").saveAsTable(table));
     runAlone(() -> insert("INTO %s", "next", "0"));
   }
 
@@ -392,6 +395,16 @@ public final class ConcurrentSparkJobs {
   }
 
   private void runKnownIssues() {
+    table = "own_protocol_overwrite";
+    save("old", "0", "errorifexists");
+    SparkSession session = spark.newSession();
+    session
+        .conf()
+        .set(
+            "spark.sql.sources.commitProtocolClass",
+            SQLHadoopMapReduceCommitProtocol.class.getName());
+    runAlone(() -> createOverwrite(session.sql(select("failing", "0"))).save(getPath()));
+
     table = "stock_path_beside_append";
     save("old", "0", "errorifexists");
     runPair(this::failSlowStockOverwrite, () -> save("fast", "2", "append"));

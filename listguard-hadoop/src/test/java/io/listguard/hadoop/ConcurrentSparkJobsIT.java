@@ -31,6 +31,13 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
+  @KnownIssue(id = "K13", failure = "own_protocol_overwrite failed \"")
+  void failedOverwriteWithSparksOwnProtocolKeepsTheOldRows() throws Exception {
+    assertThat(getSpark3Outcomes()).contains("own_protocol_overwrite failed old/0");
+  }
+
+  @Test
+  @Tag("external-clients")
   @KnownIssue(id = "K2", failure = "failed_library_table_overwrite exists=false")
   void failedSaveAsTableOfAnotherLibraryKeepsTheOldTable() throws Exception {
     assertThat(getSpark3Outcomes()).contains("failed_library_table_overwrite exists=true");
@@ -85,9 +92,9 @@ class ConcurrentSparkJobsIT {
     return SparkPrograms.getSpark3Output("ConcurrentSparkJobs");
   }
 
-  /** The last three outcomes have their own tests. */
+  /** The last four outcomes have their own tests. */
   private static void checkOutcomes(List<String> outcomes) {
-    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 3)) + "\n")
+    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 4)) + "\n")
         .isEqualTo(
             """
             new_path_overwrite succeeded slow/1 slow/2

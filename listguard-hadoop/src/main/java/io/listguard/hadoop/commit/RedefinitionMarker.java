@@ -13,31 +13,30 @@ import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.UUID;
 import org.apache.hadoop.fs.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An empty directory in a table that refuses inserts while an overwrite replaces the table's files
- * and then its definition in the catalog. Each thread has its own marker.
+ * and then its definition in the catalog.
  *
  * <p>Invariant: an insert creates a flag, looks for a marker, and deletes the flag in its batch. An
  * overwrite creates its marker and then deletes all flags. So the insert either sees the marker, or
  * its batch precedes the overwrite's, or its batch conflicts and it looks again.
+ *
+ * @param ownerId identifies the overwrite, which deletes only its own marker
  */
-public record RedefinitionMarker(ListGuardFileSystem fileSystem, Path table) {
+public record RedefinitionMarker(ListGuardFileSystem fileSystem, Path table, String ownerId) {
   private static final Logger LOG = LoggerFactory.getLogger(RedefinitionMarker.class);
   private static final String NAME_PREFIX = "_temporary-redefinition-";
   private static final String FLAG_NAME = "_checked";
-  private static final ThreadLocal<String> NAME =
-      ThreadLocal.withInitial(() -> NAME_PREFIX + UUID.randomUUID());
 
   /** Marks the table's directory, if it exists, and {@code stagedOutput}, which will replace it. */
   public void blockInserts(String stagedOutput) throws IOException {
     ListGuardClient client = fileSystem.getClient();
-    tryCreateDirectory(stagedOutput + "/" + NAME.get());
-    String marker = fileSystem.toClientPath(new Path(table, NAME.get()));
+    tryCreateDirectory(stagedOutput + "/" + NAME_PREFIX + ownerId);
+    String marker = fileSystem.toClientPath(new Path(table, NAME_PREFIX + ownerId));
     boolean isCreated;
     // Repeats if an INSERT OVERWRITE replaced the directory before its flag was deleted.
     do {
@@ -56,7 +55,7 @@ public record RedefinitionMarker(ListGuardFileSystem fileSystem, Path table) {
   }
 
   public void unblockInserts() {
-    var marker = new Path(table, NAME.get());
+    var marker = new Path(table, NAME_PREFIX + ownerId);
     try {
       fileSystem.delete(marker, /* recursive= */ false);
     } catch (IOException e) {

@@ -2,7 +2,6 @@ package io.listguard.hadoop.spark;
 
 import io.listguard.client.OutcomeUnknownException;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.commit.RedefinitionMarker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.StackWalker.StackFrame;
@@ -286,7 +285,7 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
     var output = new Path(table.location());
     try {
       if (output.getFileSystem(session.newHadoopConf()) instanceof ListGuardFileSystem fileSystem) {
-        new RedefinitionMarker(fileSystem, output).unblockInserts();
+        WriteCommand.getRedefinitionMarker(fileSystem, output).unblockInserts();
       }
       if (old != null && old.isOverlapping(output)) {
         old.deleteFiles(output, session.newHadoopConf());

@@ -158,7 +158,7 @@ public final class SparkSqlCommitter extends AtomicCommitter {
   }
 
   private RedefinitionMarker getRedefinitionMarker() {
-    return new RedefinitionMarker(fileSystem, getOutputPath());
+    return WriteCommand.getRedefinitionMarker(fileSystem, getOutputPath());
   }
 
   private static boolean requiresEmptyLocation(

@@ -2,7 +2,6 @@ package io.listguard.hadoop.spark;
 
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.hadoop.commit.DefaultCommitterFactory;
-import io.listguard.hadoop.commit.RedefinitionMarker;
 import io.listguard.hadoop.commit.StagedDirectory;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -192,7 +191,7 @@ final class StagedTable {
       return;
     }
     var fileSystem = (ListGuardFileSystem) output.getFileSystem(session.newHadoopConf());
-    var marker = new RedefinitionMarker(fileSystem, output);
+    var marker = WriteCommand.getRedefinitionMarker(fileSystem, output);
     try {
       if (isRedefinition) {
         marker.blockInserts(fileSystem.toClientPath(directory.getPath()));

@@ -1,5 +1,7 @@
 package io.listguard.hadoop.spark;
 
+import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.commit.RedefinitionMarker;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
@@ -38,6 +41,7 @@ import scala.collection.immutable.Nil$;
 record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session) {
   static final String ROOT_EXECUTION_KEY = "spark.sql.execution.root.id";
   private static final String SESSION_CATALOG_NAME = "spark_catalog";
+  private static final UUID DRIVER_ID = UUID.randomUUID();
 
   /** Returns several commands for a multi-insert, and none for a writer of another kind. */
   static List<WriteCommand> findRunning(Path output) {
@@ -56,6 +60,12 @@ record WriteCommand(InsertIntoHadoopFsRelationCommand plan, SessionState session
   static Optional<QueryExecution> findExecution() {
     return Optional.ofNullable(getExecutionId(SQLExecution.EXECUTION_ID_KEY()))
         .map(SQLExecution::getQueryExecution);
+  }
+
+  /** Names it for the running statement, because Spark 4 may commit its job in another thread. */
+  static RedefinitionMarker getRedefinitionMarker(ListGuardFileSystem fileSystem, Path table) {
+    return new RedefinitionMarker(
+        fileSystem, table, DRIVER_ID + "-" + getExecutionId(ROOT_EXECUTION_KEY));
   }
 
   static SparkSession getSession(QueryExecution execution) {
