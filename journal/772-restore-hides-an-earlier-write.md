@@ -9,6 +9,9 @@
 **Fix.** `backup` lists the pending imports before and after it takes its timestamp. At its end it waits for them, reads those directories again, and saves the key and ETag of each file that is at its key.
 A restore treats such an object as one that was written after the backup, unless the backup has a file of that name. Each was a listed file after the backup's timestamp, so none had been deleted or renamed away before it.
 
+**A bug of that fix (review-j 2).** An independent tester (a model) renamed a file before the backup's timestamp, and back during the wait. Its key then counted as imported, and the restore listed both names.
+The case had been considered, with the wrong guess that the new name would lose its object. A key that is the object key of a file in the backup no longer counts. `aFileThatIsRenamedBackDuringTheBackupKeepsOnlyItsNameInTheBackup` failed without that.
+
 **Rejected on reading.** Repeating the import in the restore needs the tombstones of authoritative and purged directories, which a backup lacks, so it could list a deleted file.
 Waiting before the timestamp leaves the same gap for the directories that are created during the wait.
 

@@ -209,7 +209,7 @@ final class BucketContents {
     return object.etag().equals(importedEtagsByKey.get(object.key()));
   }
 
-  /** Records that the backup has a file at {@code key}, which therefore decides that name. */
+  /** Records that {@code key} is the path or object key of a file, so that no import added it. */
   void recordBackedUpFile(String key) {
     importedEtagsByKey.remove(key);
   }

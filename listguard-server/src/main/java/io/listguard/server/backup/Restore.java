@@ -181,6 +181,9 @@ public final class Restore {
     BackupReader.readFile(
         file,
         page -> {
+          // This pass follows all rows, and precedes every comparison.
+          page.getSlotsList()
+              .forEach(slot -> bucket.recordBackedUpFile(slot.getEntry().getFile().getObjectKey()));
           List<RetainedKey> keys =
               page.getRows().getRetainedKeysList().stream().filter(bucket::followsPrunes).toList();
           if (!keys.isEmpty()) {

@@ -782,6 +782,20 @@ class RestoreTest extends RandomWorkloadTestBase {
     assertThat(fixture.listKeys()).as("keys after the restore").contains("output/part");
   }
 
+  @Test
+  void aFileThatIsRenamedBackDuringTheBackupKeepsOnlyItsNameInTheBackup() throws IOException {
+    createFiles();
+    fixture.renamePath("/d", "/e");
+    fixture.renamePath("/e", "/d");
+    fixture.renamePath("/d/kept", "/d/renamed");
+    connection.afterSnapshot = () -> fixture.renamePath("/d/renamed", "/d/kept");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    restoreBackup(file);
+
+    assertThat(readNamespace()).containsEntry("d/renamed", "kept").doesNotContainKey("d/kept");
+  }
+
   private void createFiles() {
     fixture =
         new ReconcilerFixture(
