@@ -15,11 +15,12 @@ An import lists every path that its directory has had, and a tombstone under any
 **Tests.** In `AdjacentDirectWriteTest`, `earlierWriteFollowsTwoRenamesOfANewDirectory`, the seven cases of `earlierWriteFollowsEveryRenameAboveIt`, `earlierWriteFollowsTheRenamesOfABatch` and
 `earlierWriteThatWasDeletedAtAnIntermediatePathStaysDeleted` failed without the fix. `renameOfARecreatedSubdirectoryShowsNoEarlierWrite` passed before too, and guards the new code.
 
-**Cost.** Two reads in partition 0 for each call that renames a directory outside a temporary one. For each import that it affects, a path lookup, up to two rows there, and one LIST later. None was timed.
+**Cost.** Two reads in partition 0 for each call that renames a directory outside a temporary one. For each import that it affects, a path lookup, up to two rows there, and one LIST later.
+On a loaded machine, a tester's 50 batches that moved 5,000 subdirectories out of a new directory took 17 s, against 6 s before.
 
 **A bug of that fix (review-i 1).** An independent tester (a model) moved 3,000 subdirectories of a new directory into a table in one batch. A rename of that table then timed out.
 By reading, it rewrote 3,000 imports, and conflicted with each one that the importer dated or ended. A call that affects over 64 imports now moves only those whose own directory it renames first, as before this entry.
-`renameMovesABoundedNumberOfImports` failed without that.
+`renameMovesABoundedNumberOfImports` failed without that, and the tester's script now passes.
 
 **What remains.** The object stays hidden, and `fsck` names it, in these cases. No fix was attempted for the last four.
 
