@@ -40,7 +40,7 @@ public final class HiveCatalogJobs {
                 .set("spark.hadoop.hive.exec.scratchdir", directory + "/scratch")
                 .set("spark.hadoop.hive.metastore.partition.name.whitelist.pattern", "[^!]*")
                 // The metastore would retry each rejected partition for 20 s.
-                .set("spark.hadoop.hive.hmshandler.retry.attempts", "0")
+                .set("spark.hadoop.hive.hmshandler.retry.interval", "0ms")
                 .set("spark.sql.warehouse.dir", arguments[0]));
     SparkSession spark = SparkSession.class.getConstructor(SparkContext.class).newInstance(context);
     SparkSession.setDefaultSession(spark);

@@ -58,14 +58,17 @@ public final class DirectoryBackup {
     return path + "/" + backupName;
   }
 
+  private String getSiblingPath() {
+    return fileSystem.toClientPath(AtomicCommitter.getJobDirectory(directory, "replaced-" + jobId));
+  }
+
   /**
    * Replaces the directory by one that contains only the backup. It renames the directory itself,
    * which a protection refuses and which covers the objects that the store does not list yet.
    */
   public void moveOldFiles() throws IOException {
     snapshot.checkNoNewFile();
-    String replacement =
-        fileSystem.toClientPath(AtomicCommitter.getJobDirectory(directory, "replaced-" + jobId));
+    String replacement = getSiblingPath();
     try {
       client.createDirectory(replacement);
       try {
@@ -100,7 +103,7 @@ public final class DirectoryBackup {
   }
 
   /**
-   * Deletes the files of the aborted job, and moves the old files back in one batch. Throws if
+   * Deletes the files of the aborted job, and moves the old files back at one instant. Throws if
    * another job has published files, because it may have replaced a partition.
    */
   public void restoreOldFiles() throws IOException {
@@ -126,19 +129,41 @@ public final class DirectoryBackup {
             .toList()) {
       deleteIfEmpty(path + "/" + name);
     }
+    // A later job would publish the committed tasks in the stock committer's staging directory.
+    fileSystem.delete(
+        new Path(directory, backupName + "/" + PENDING_DIR_NAME), /* recursive= */ true);
+    if (client.list(path).getEntryCount() == 1) {
+      restoreDirectory();
+    } else {
+      restoreListedChildren();
+    }
+  }
+
+  /** Covers unlisted objects. The batch fails if the output was deleted or written meanwhile. */
+  private void restoreDirectory() throws IOException {
+    String sibling = getSiblingPath();
+    try {
+      client.rename(getBackupPath(), sibling);
+      client.apply(
+          new Batch()
+              .delete(path, DeleteMode.EMPTY_DIRECTORY)
+              .rename(sibling, path, /* overwrite= */ false));
+    } catch (IOException e) {
+      throw new IOException("The old files of %s may be in %s".formatted(path, sibling), e);
+    }
+  }
+
+  /** Keeps the backup's directory, which may contain objects that the store does not list yet. */
+  private void restoreListedChildren() throws IOException {
     var root = new Move(getBackupPath(), path);
     var batch = new Batch();
     for (ListingEntry entry : client.list(root.source())) {
-      // A later job would publish the committed tasks in the stock committer's staging directory.
-      if (!entry.name().equals(PENDING_DIR_NAME)) {
-        Move child = root.resolveChild(entry.name());
-        batch.rename(child.source(), child.destination(), /* overwrite= */ false);
-      }
+      Move child = root.resolveChild(entry.name());
+      batch.rename(child.source(), child.destination(), /* overwrite= */ false);
     }
     if (batch.getOperationCount() > 0) {
       client.apply(batch);
     }
-    client.delete(root.source(), DeleteMode.RECURSIVE);
   }
 
   private static boolean isHidden(String relativePath) {
