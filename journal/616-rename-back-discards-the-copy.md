@@ -42,3 +42,12 @@ The copy is not used if the store lists a later write that is a version of the f
 **Test.** The three cases of `FallbackCopyTest.returnedFileShowsItsOwnAttributesAtOnce` failed before the fix. Two more tests, which passed before too, require the attributes of a write after the return, and of a new file at the old key.
 
 **Cost.** One more index request for each read of the attributes of a producer's file, so for each HeadObject and GetObject of one through the gateway. Clients of earlier releases do not ask.
+
+## A read failed after a third rename
+
+A rerun of an independent tester's 58 sequences (`core-d/harness/fallback_matrix.py`) showed it in 1 to 4 of them, in four of five runs. One of those runs preceded the fix of review-g 4's rest.
+
+- **Symptom.** A file was renamed, overwritten at its old key, renamed back and renamed again. Its reads waited for its restore, or failed at the client's store timeout.
+- **Cause.** The third rename made a second fallback copy from a stale replica. If that copy's row came first, the overwrite counted as a newer version, and the reader got no copy.
+- **Fix.** A write from the file's `KeyAbsence` supersedes no copy. It costs one lookup, only where the read would have failed.
+- **Test.** `FallbackCopyTest.returnedFileIsReadAfterAThirdRenameCopiedItAgain`; its second case failed before the fix. A first version passed without it, because one node made both copies.

@@ -460,30 +460,32 @@ public record DirectChanges(
       return findAttributeSource(request, paths).thenApply(DirectChanges::toFallbackObject);
     }
     if (request.getFileEtag().isEmpty()) {
-      return findFallbackCopy(request);
+      return findFallbackCopy(request, paths);
     }
     return new CopyEtags(new RowFinder(probe.scheduler(), index, rowKeys))
         .findCopyEtag(request.getObjectKey(), request.getFileEtag())
         .thenCompose(
             etag -> {
               if (etag.isEmpty()) {
-                return findFallbackCopy(request);
+                return findFallbackCopy(request, paths);
               }
               FallbackObject copy =
                   FallbackObject.newBuilder()
                       .setObjectKey(request.getObjectKey())
                       .setObjectEtag(etag.get())
                       .build();
-              return findFallbackCopy(request.toBuilder().setObjectEtag(etag.get()).build())
+              return findFallbackCopy(request.toBuilder().setObjectEtag(etag.get()).build(), paths)
                   .thenApply(fallback -> Optional.of(fallback.orElse(copy)));
             });
   }
 
   /**
    * Returns a fallback copy of the version that a reader has not found. There is none if a direct
-   * overwrite preceded the rename, because the file then has the newer bytes.
+   * overwrite preceded the rename, because the file then has the newer bytes. A write while the
+   * file was away from its key is no such overwrite.
    */
-  private CompletableFuture<Optional<FallbackObject>> findFallbackCopy(FallbackRequest request) {
+  private CompletableFuture<Optional<FallbackObject>> findFallbackCopy(
+      FallbackRequest request, PathResolver paths) {
     String key = request.getObjectKey();
     return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
         .findCopies(List.of(key))
@@ -497,11 +499,26 @@ public record DirectChanges(
                     ? CompletableFuture.completedFuture(found)
                     : probe
                         .findObject(key)
-                        .thenApply(
+                        .thenCompose(
                             shown ->
-                                found.filter(
-                                    copy -> shown.isEmpty() || !supersedes(shown.get(), copy))))
+                                shown.isPresent() && supersedes(shown.get(), found.get())
+                                    ? isWrittenInAbsence(shown.get(), request, paths)
+                                        .thenApply(absent -> found.filter(unused -> absent))
+                                    : CompletableFuture.completedFuture(found)))
         .thenApply(DirectChanges::toFallbackObject);
+  }
+
+  private CompletableFuture<Boolean> isWrittenInAbsence(
+      ObjectSummary object, FallbackRequest request, PathResolver paths) {
+    return index
+        .takeTimestamp()
+        .thenCompose(timestamp -> paths.locate(NamespacePath.parse(request.getPath()), timestamp))
+        .thenApply(
+            location ->
+                location instanceof Location.File file
+                    && file.slot().getEntry().getFile().getObjectKey().equals(object.key())
+                    && KeyAbsence.find(file.position(), file.slot().getEntry())
+                        .contains(object.lastModified().getEpochSecond()));
   }
 
   private static Optional<FallbackObject> toFallbackObject(Optional<FallbackCopy> found) {

@@ -577,6 +577,30 @@ class FallbackCopyTest {
     assertThat(read).isCompletedWithValue("first".length());
   }
 
+  @ParameterizedTest
+  @CsvSource({"/staging, /done/day/part", "/staging/day/part, /done"})
+  void returnedFileIsReadAfterAThirdRenameCopiedItAgain(String path, String finalPath) {
+    importRoot();
+    Duration lag = LAG.multipliedBy(7).dividedBy(8);
+    // The staging key of another node's copy sorts after that of the third rename's.
+    world.await(
+        deployment
+            .startClient(1, /* singleNode= */ true, Duration.ofMinutes(1))
+            .api()
+            .renameAsync(path, "/output"));
+    setLag(lag);
+    changeOldKey(/* overwritten= */ true);
+    renamePath("/output", path);
+    renamePath(path, "/done");
+
+    for (int i = 0; i < 8; i++) {
+      OpenFile file = world.await(client.openAsync(finalPath));
+      CompletableFuture<Integer> read = file.read(0, ByteBuffer.allocate(100));
+      world.runFor(LAG.dividedBy(2));
+      assertThat(read).isCompletedWithValue("first".length());
+    }
+  }
+
   @Test
   void returnedFileTakesNoAttributeOfAWriteOfItsBytesInBetween() {
     renameAwayAndBack("/staging/day/part", this::rewriteWithMetadata);
