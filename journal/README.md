@@ -235,6 +235,15 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [651](651-overwrite-leaves-a-catalog-partition.md) An overwrite left a deleted partition in the catalog
 - [652](652-partition-dropped-during-a-shuffle.md) An insert missed a partition's drop during its shuffle
 - [653](653-insert-before-the-new-entry.md) An insert between an overwrite's files and its entry mixes two formats (open)
+- [750](750-staged-table-overwrite.md) A failed `saveAsTable` overwrite in Hive format, or with another committer, lost the table
+- [751](751-overwrite-after-a-drop.md) A `saveAsTable` overwrite succeeded with an empty table after another driver's drop
+- [752](752-uppercase-partition-rename.md) Renaming a partition whose column has an uppercase letter hid its rows
+- [753](753-table-overwrite-on-spark-4-1.md) On Spark 4.1, a failed `saveAsTable` overwrite lost its table
+- [754](754-table-overwrite-after-reset.md) After `RESET`, a failed `saveAsTable` overwrite lost its table
+- [755](755-insert-before-partition-recovery.md) An insert that was planned before a table's partitions reached the catalog hid its rows
+- [756](756-insert-beside-a-column-case-change.md) An insert beside a change of a JSON column's case added null values
+- [757](757-rejected-partition.md) An overwrite whose partition the metastore rejects leaves its table empty (partly open)
+- [758](758-overwrite-after-direct-writes.md) An overwrite without the atomic committer fails just after a producer's writes (open)
 
 ### Replication, backup and security
 
@@ -282,6 +291,12 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [670](670-late-restore-requests.md) Late requests of a restore changed a later attempt, or the restored cluster
 - [671](671-late-confirm-disk.md) A late `confirm-disk` confirmed the disk of a later process
 - [672](672-rewritten-ownership-object.md) The ownership object lacked predecessors and revocations that the index had
+- [770](770-protection-lost-in-a-restore.md) A restore lost a protection of the last minutes
+- [771](771-overwrite-without-a-metadata-lookup.md) A failed `saveAsTable` overwrite lost its table if Spark ignored streaming metadata
+- [772](772-restore-hides-an-earlier-write.md) A restore hid a producer's file that the old cluster had listed
+- [811](811-refused-calls-are-not-audited.md) Calls that lacked the write right were not audited
+- [812](812-full-audit-device.md) Calls succeed without an audit line on a full device
+- [813](813-attributes-of-an-identical-overwrite.md) A direct overwrite with the same bytes keeps the earlier attributes
 
 ### Reconciler
 
@@ -327,6 +342,12 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [701](701-kms-object-without-a-fallback-copy.md) A renamed SSE-KMS object was lost when its old key was reused
 - [702](702-loss-reported-twice.md) Two seeds reported one loss twice
 - [705](705-rewrite-is-deleted-after-a-rename-back.md) A rewrite of the same bytes is deleted after a rename back
+- [710](710-restore-ignores-a-fallback-copy.md) tools-d 2: A restore removed a renamed file that had a fallback copy
+- [730](730-renamed-import-added-a-deleted-file.md) The import that follows a rename listed a deleted file
+- [731](731-earlier-writes-follow-every-rename.md) K11 (c): A second rename left an earlier write hidden
+- [732](732-overwritten-earlier-write.md) K11 (d): An earlier write that is overwritten before its import is not listed
+- [733](733-import-of-an-unlisted-directory.md) tools-d 5: `import` failed for a directory that the store did not list yet
+- [734](734-prune-under-a-stale-prefix.md) A prune hid a later write under a renamed directory's old path
 
 ### Index and listings
 
@@ -388,6 +409,7 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [691](691-retry-of-a-locked-simulated-call.md) The retry in the direct writers' workload hides no failure
 - [692](692-coverage-of-the-checks.md) What the published checks and CI cover
 - [704](704-planted-prune-defect-was-masked.md) The pruning scenario no longer noticed its planted defect
+- [790](790-check-of-changed-tests.md) Independent check of three changed tests
 
 ### Membership and settings
 
@@ -400,3 +422,4 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [496](496-password-in-settings-error.md) A malformed `store.proxy` was printed with its password
 - [497](497-max-lag-shortens-real-requests.md) `cluster start --max-lag` shortened `store.longest-request` for a real store
 - [498](498-wildcard-gateway-endpoint.md) `cluster.env` gave clients a gateway's wildcard address
+- [810](810-reversed-move-towards-a-lost-node.md) A reversed replica move waited for a lost node

@@ -632,6 +632,20 @@ class FallbackCopyTest {
   }
 
   @Test
+  @KnownIssue(id = "P79", failure = "metadata after the rewrite")
+  void clientsFileShowsTheAttributesOfADirectRewriteOfItsBytes() {
+    world.await(
+        client.putAsync("/staging/day/part", "first".getBytes(UTF_8), CreateOptions.OVERWRITE));
+    assertConvergesTo(Map.of("staging/day/part", "first"));
+    rewriteWithMetadata();
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readUserMetadata("/staging/day/part"))
+        .as("metadata after the rewrite")
+        .containsEntry("job", "second");
+  }
+
+  @Test
   void returnedFileShowsTheAttributesOfAWriteAfterItsReturn() {
     renameAwayAndBack("/staging/day/part", () -> {});
     rewriteWithMetadata();
