@@ -297,6 +297,7 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [811](811-refused-calls-are-not-audited.md) Calls that lacked the write right were not audited
 - [812](812-full-audit-device.md) Calls succeed without an audit line on a full device
 - [813](813-attributes-of-an-identical-overwrite.md) A direct overwrite with the same bytes keeps the earlier attributes
+- [814](814-restore-of-a-returned-file.md) A restore gave a returned file a producer's later bytes
 
 ### Reconciler
 

@@ -12,6 +12,7 @@ import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.KeyAbsence;
 import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
@@ -312,7 +313,7 @@ final class DirectoryRestore {
       }
     } else if (file != null && object == null && file.getFile().getObjectKey().isEmpty()) {
       withoutObject.add(candidates);
-    } else if (needsCopy) {
+    } else if (needsCopy || isWrittenInAbsence(candidates)) {
       displaced.add(candidates);
     } else {
       restoreName(candidates, /* hasPrefix= */ false);
@@ -431,7 +432,22 @@ final class DirectoryRestore {
       return new FileLocator(bucket)
           .locateDisplaced(file, object, new Position(backedUp.get(), candidates.name()));
     }
-    return object == null ? null : new FileLocator(bucket).followObject(file, object);
+    if (object == null) {
+      return null;
+    }
+    return isWrittenInAbsence(candidates)
+        ? new FileLocator(bucket).locateReturned(file, object)
+        : new FileLocator(bucket).followObject(file, object);
+  }
+
+  /** Returns whether the object was written while the file was renamed away from its key. */
+  private boolean isWrittenInAbsence(Candidates candidates) {
+    Entry file = candidates.file();
+    ObjectSummary object = candidates.object();
+    return file != null
+        && object != null
+        && KeyAbsence.find(new Position(backedUp.get(), candidates.name()), file)
+            .contains(object.lastModified().getEpochSecond());
   }
 
   private void reportRemoval(String name, Entry file) {

@@ -32,6 +32,16 @@ record FileLocator(BucketContents bucket) {
   }
 
   /**
+   * Returns the entry for a file that was renamed back to the key of {@code object}, which a
+   * producer wrote meanwhile. Without a fallback copy, the file has no other bytes.
+   */
+  Entry locateReturned(Entry file, ObjectSummary object) throws IOException {
+    bucket.addOwnedSecond(object.key(), StoreView.getObjectSecond(file));
+    ObjectSummary staged = bucket.takeStagedCopy(CopyOrigin.ofFile(file));
+    return staged == null ? followObject(file, object) : switchToObject(file, staged);
+  }
+
+  /**
    * Returns the entry for a file that was waiting for its copy, or null if it is gone.
    *
    * @param object is at the file's natural key

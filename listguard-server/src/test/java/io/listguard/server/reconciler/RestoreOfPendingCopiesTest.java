@@ -12,6 +12,7 @@ import io.listguard.server.backup.Restore;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.ownership.BucketOwnership;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +176,37 @@ class RestoreOfPendingCopiesTest {
     backUpAndRestore();
 
     assertThat(fixture.readFile(finalPath)).isEqualTo("first");
+  }
+
+  private void renameAwayAndBack(String path, Runnable meanwhile) {
+    importFirstJob();
+    fixture.renamePath(path, "/_temporary");
+    fixture.world.runFor(Duration.ofSeconds(4));
+    meanwhile.run();
+    fixture.renamePath("/_temporary", path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/a/f", "/a"})
+  void returnedFileIsRestoredWithItsOwnBytes(String path) throws IOException {
+    renameAwayAndBack(path, () -> fixture.bucket.putObject("a/f", "second job"));
+
+    backUpAndRestore();
+
+    assertThat(fixture.readFile("/a/f")).isEqualTo("first");
+    fixture.world.runFor(LAG.multipliedBy(30));
+    assertThat(fixture.readFile("/a/f")).isEqualTo("first");
+    assertThat(fixture.bucket.getContents()).containsEntry("a/f", "second job");
+  }
+
+  @Test
+  @KnownIssue(id = "review-l 1", failure = "keys after the restore")
+  void returnedFileIsRestoredAfterADeleteOfItsKeyInBetween() throws IOException {
+    renameAwayAndBack("/a/f", () -> fixture.bucket.deleteObject("a/f"));
+
+    backUpAndRestore();
+
+    assertThat(fixture.listKeys()).as("keys after the restore").contains("a/f");
   }
 
   @Test
