@@ -15,3 +15,4 @@ ID: K1. Found by: the simulation, in seeds 100,000 to 199,999 at 4040fc5.
   The checker reads nothing from the index, and a listing does not tell two empty files apart, so it cannot see whether a file refers to the copy at that time.
 - **Fix.** None beyond K1's. The checker is as it was, so such a seed still fails.
 - **Test.** `DirectWriteLossTest.newObjectThatNoRequestShowsIsNotOverwritten` is expected to fail.
+- **Later run.** Of seeds 0 to 99,999 at 1119d5b, only 5606, 9488 and 94412 fail. Each ends with the DELETE of a staging copy of a version that the reconciler had already deleted at its key.

@@ -1,6 +1,6 @@
 # A restore gave a returned file a producer's later bytes
 
-ID: review-l 1, partly open. Suspected by a model that read `FileLocator`, and then reproduced.
+ID: review-l 1, partly open. Suspected by a model that read `FileLocator`, and reproduced by an independent tester (a model).
 
 - **Symptom.** A producer's file was renamed, its old key was overwritten, and it was renamed back. If the backup preceded the check of that key, the restore listed the file with the later bytes, and moved its own to `lost+found`.
 - **Cause.** A file at its own key followed whatever object was there.

@@ -349,6 +349,8 @@ Each entry names the bug's ID. [README.md](../README.md#known-issues) lists thos
 - [732](732-overwritten-earlier-write.md) K11 (d): An earlier write that is overwritten before its import is not listed
 - [733](733-import-of-an-unlisted-directory.md) tools-d 5: `import` failed for a directory that the store did not list yet
 - [734](734-prune-under-a-stale-prefix.md) A prune hid a later write under a renamed directory's old path
+- [815](815-overwrite-between-two-rollbacks.md) An overwrite between two renames back stays hidden
+- [816](816-stale-read-of-a-returned-file.md) A returned file is read with bytes that an overwrite has replaced
 
 ### Index and listings
 

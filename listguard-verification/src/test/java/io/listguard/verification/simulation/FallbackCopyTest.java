@@ -646,6 +646,34 @@ class FallbackCopyTest {
   }
 
   @Test
+  @KnownIssue(id = "review-l 2", failure = "bytes after two rollbacks")
+  void overwriteBetweenTwoRollbacksIsFollowed() {
+    renameAwayAndBack("/staging/day/part", () -> {});
+    changeOldKey(/* overwritten= */ true);
+    renameAwayAndBack("/staging/day/part", () -> {});
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readFile(world.await(client.openAsync("/staging/day/part"))))
+        .as("bytes after two rollbacks")
+        .isEqualTo("second job");
+  }
+
+  @Test
+  @KnownIssue(id = "review-l 3", failure = "bytes of the overwritten file")
+  void returnedFileServesNoBytesThatAnOverwriteHasReplaced() {
+    renameAwayAndBack("/staging/day/part", () -> {});
+    changeOldKey(/* overwritten= */ true);
+    world.runFor(LAG.plusSeconds(1));
+    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+    ByteBuffer buffer = ByteBuffer.allocate(100);
+    int length = world.await(file.read(0, buffer).exceptionally(failure -> 0));
+
+    assertThat(new String(buffer.array(), 0, length, UTF_8))
+        .as("bytes of the overwritten file")
+        .isNotEqualTo("first");
+  }
+
+  @Test
   void returnedFileShowsTheAttributesOfAWriteAfterItsReturn() {
     renameAwayAndBack("/staging/day/part", () -> {});
     rewriteWithMetadata();
