@@ -59,6 +59,9 @@ public final class SparkPrograms {
           0,
           List.of(
               "-XX:TieredStopAtLevel=1",
+              // That level has a code cache of 48 MiB, whose overflow is reported on standard
+              // output.
+              "-XX:ReservedCodeCacheSize=240m",
               SparkPrograms.class.getName(),
               SharedCluster.getUri() + SharedCluster.createUniquePath()));
       OUTPUT_BY_VERSION.put(
