@@ -20,6 +20,7 @@ import io.listguard.server.index.coordinator.PartitionClient;
 import io.listguard.server.index.coordinator.ReadIndexClient;
 import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.migration.Migration;
 import io.listguard.server.index.partition.PartitionLeader;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
@@ -65,6 +66,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   private final Index index;
   private final AtomicReference<@Nullable Sequencer> sequencer = new AtomicReference<>();
   private final Map<Integer, PartitionLeader> partitionLeaders = new ConcurrentHashMap<>();
+  private final Migration migration = new Migration(Migration.STEPS);
   private final AtomicLongArray writeCounts;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -88,7 +90,9 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
 
           @Override
           public Optional<ReplicaRows> findLocalRows(int partition) {
-            return peers.findLocalRows(partition);
+            return peers
+                .findLocalRows(partition)
+                .filter(rows -> migration.isComplete(partition, rows));
           }
 
           @Override
@@ -137,13 +141,17 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   @Override
   public void onLeadershipStart(Leadership leadership) {
     scheduler.execute(
-        () -> {
-          try {
-            startLeader(leadership);
-          } catch (RuntimeException e) {
-            Leaderships.stepDownAfter(leadership, e);
-          }
-        });
+        () ->
+            Futures.addCallback(
+                migrateRows(leadership).thenRun(() -> startLeader(leadership)),
+                unused -> {},
+                failure -> Leaderships.stepDownAfter(leadership, failure)));
+  }
+
+  private CompletableFuture<Void> migrateRows(Leadership leadership) {
+    return leadership.getGroupId() == 0
+        ? CompletableFuture.completedFuture(null)
+        : migration.runPendingSteps(leadership, scheduler);
   }
 
   // Synchronized so that a leadership that has already ended cannot replace its successor.

@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 public final class DataDirectory {
   private static final String IDENTITY_FILE_NAME = "identity";
 
-  /** Earlier formats need no conversion, but their builds would misread the rows of this one. */
-  private static final int FORMAT_VERSION = 3;
+  /** Partition leaders convert the rows of earlier formats, whose builds would misread these. */
+  private static final int FORMAT_VERSION = 4;
 
   private DataDirectory() {}
 

@@ -30,7 +30,7 @@ public final class SimulatedGroup {
   private Duration replyDelay = Duration.ZERO;
   private final List<Consumer<RowBatch>> commitListeners = new ArrayList<>();
 
-  SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
+  public SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
     this.world = world;
     this.groupId = groupId;
     this.latency = latency;

@@ -15,6 +15,8 @@ public enum Table {
   /** Sequencer: (partition, sequence number modulo a capacity) to a committed DeferredPrepare. */
   DEFERRED_PREPARE(5),
 
+  /** A migration step's id to its progress in the partition. */
+  MIGRATION(90),
   /** The partition's history horizon. */
   HORIZON(16),
   /** (transaction id, chunk index) to Prepare. */
