@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Removes each safety rule of rules.txt in turn, and prints how soon the simulation fails.
+"""Removes each safety rule in turn, and prints how soon the simulation fails.
 
-Run "bin/simulate --build" first. A patched class is compiled into a temporary directory that
-precedes the product on the class path, so the checkout is not modified.
+The rules are in every *.txt file of this directory, in the format that rules.txt describes.
+Except for --check, run "bin/simulate --build" first.
+A patched class is compiled into a temporary directory that precedes the product on the class path,
+so the checkout is not modified.
 """
 
 import argparse
+import functools
 import os
 import re
 import subprocess
@@ -27,39 +30,78 @@ class Rule:
     patched_sources: dict[str, str]
 
 
-def read_source(class_name: str) -> str:
-    (path,) = (
+@dataclass
+class Section:
+    title: str
+    body: str
+
+
+class RuleError(Exception):
+    """A rule is malformed, or does not match the product's sources."""
+
+
+@functools.cache
+def list_source_paths() -> list[Path]:
+    return [
         path
-        for module in ("listguard-server", "listguard-client")
-        for path in (ROOT / module / "src/main/java").rglob(f"{class_name}.java")
-    )
-    return path.read_text()
+        for module in ROOT.glob("listguard-*")
+        for path in (module / "src/main/java").rglob("*.java")
+    ]
 
 
-def apply_patches(rule_name: str, patches: str) -> dict[str, str]:
-    sources = {}
-    for class_name, old, new in re.findall(r"@ (.+)\n- (.+)\n\+(.*)", patches):
+def read_source(class_name: str) -> str:
+    """class_name is a simple name, or is qualified by the last segments of its package."""
+    suffix = f"/{class_name.replace('.', '/')}.java"
+    paths = [str(path) for path in list_source_paths() if str(path).endswith(suffix)]
+    if len(paths) != 1:
+        raise RuleError(f"{len(paths)} classes are named {class_name}: {paths}")
+    return Path(paths[0]).read_text()
+
+
+def apply_patches(body: str) -> dict[str, str]:
+    patches = re.findall(r"^@ (.+)\n- (.+)\n\+(.*)", body, re.M)
+    if not patches or len(patches) != len(re.findall(r"^@", body, re.M)):
+        raise RuleError("expected patches of three lines each, which start with @, - and +")
+    sources: dict[str, str] = {}
+    for class_name, old, new in patches:
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", old)))
         parts = re.split(pattern, sources.get(class_name) or read_source(class_name))
         if len(parts) != 2:
-            raise SystemExit(f"{rule_name}: {class_name} has {len(parts) - 1} matches of: {old}")
+            raise RuleError(f"{class_name} has {len(parts) - 1} matches of: {old}")
         sources[class_name] = new.join(parts)
     return sources
 
 
+def read_sections() -> dict[str, Section]:
+    sections: dict[str, Section] = {}
+    for path in sorted(Path(__file__).parent.glob("*.txt")):
+        text = path.read_text() + "\n"
+        for name, title, body in re.findall(r"^\[(.+?)\] (.+)\n((?:[^[\n].*\n)*)", text, re.M):
+            if name in sections:
+                raise SystemExit(f"{path.name}: the rule name {name} is already in use")
+            sections[name] = Section(title, body)
+    return sections
+
+
 def parse_rules(selected_names: list[str]) -> list[Rule]:
-    text = Path(__file__).with_name("rules.txt").read_text()
-    sections = {
-        name: (title, body)
-        for name, title, body in re.findall(r"^\[(.+?)\] (.+)\n((?:.+\n)+)", text, re.M)
-    }
-    rules = {}
+    """Exits with a list of all rules that do not apply, if there is one."""
+    sections = read_sections()
+    rules: dict[str, Rule] = {}
+    errors = []
     for name in selected_names or sections:
-        title, body = sections[name]
-        rules[name] = Rule(name, title, apply_patches(name, body))
-        for partner in re.findall(r"^= (.+)", body, re.M):
-            pair = " + ".join(sorted((name, partner)))
-            rules[pair] = Rule(pair, "Both rules", apply_patches(pair, body + sections[partner][1]))
+        try:
+            section = sections[name]
+            rules[name] = Rule(name, section.title, apply_patches(section.body))
+            for partner in re.findall(r"^= (.+)", section.body, re.M):
+                pair = " + ".join(sorted((name, partner)))
+                sources = apply_patches(section.body + sections[partner].body)
+                rules[pair] = Rule(pair, "Both rules", sources)
+        except KeyError as error:
+            errors.append(f"{name}: no rule is named {error}")
+        except RuleError as error:
+            errors.append(f"{name}: {error}")
+    if errors:
+        raise SystemExit("\n".join(errors))
     return list(rules.values())
 
 
@@ -67,7 +109,7 @@ def run_without_rule(rule: Rule, seeds: range) -> str:
     """Returns the rule's row of the Markdown table."""
     with tempfile.TemporaryDirectory() as directory:
         for class_name, source in rule.patched_sources.items():
-            Path(directory, f"{class_name}.java").write_text(source)
+            Path(directory, f"{class_name.split('.')[-1]}.java").write_text(source)
         subprocess.run(
             ["javac", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-cp", CLASS_PATH]
             + ["-d", directory, *Path(directory).glob("*.java")],
@@ -98,16 +140,22 @@ def run_without_rule(rule: Rule, seeds: range) -> str:
 
 
 def main() -> None:
+    core_count = len(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rules", nargs="*", help="names in rules.txt; by default all")
+    parser.add_argument("rules", nargs="*", help="rule names; by default all")
+    parser.add_argument("--check", action="store_true", help="only check that the patches apply")
     parser.add_argument("--seeds", type=int, default=1000, help="the most seeds for one rule")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--step", type=int, default=1, help="3 runs only seeds of one kind")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent rules")
+    parser.add_argument("--jobs", type=int, default=core_count, help="concurrent rules")
     arguments = parser.parse_args()
+    rules = parse_rules(arguments.rules)
+    if arguments.check:
+        print(f"The patches of {len(rules)} rules and pairs apply.")
+        return
     # A row proves nothing unless the unpatched code passes the same seeds.
-    rules = [Rule("control", "Nothing", {"Pruner": read_source("Pruner")})]
-    rules += parse_rules(arguments.rules)
+    control_sources = {name: read_source(name) for name in rules[0].patched_sources}
+    rules.insert(0, Rule("control", "Nothing", control_sources))
     print("| name | removed rule | seeds | violation |\n| --- | --- | --- | --- |")
     first_seed, step = arguments.first_seed, arguments.step
     seeds = range(first_seed, first_seed + step * arguments.seeds, step)
