@@ -5,7 +5,7 @@
 
   <groupId>io.listguard</groupId>
   <artifactId>listguard-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
 
   <description>Consistent listings, renames and deletes over an eventually consistent object store.</description>
@@ -253,6 +253,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <scope>test</scope>
@@ -283,6 +288,10 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-help-plugin</artifactId>
+          <version>3.5.1</version>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -340,18 +349,32 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
+        <!-- Lint compiles the sources again after the package phase, so only `mvn verify` waits for it.
+             Both use testCompile, because compile would replace the module's artifact with its output. -->
         <executions>
           <execution>
-            <id>default-compile</id>
+            <id>lint-main</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>testCompile</goal>
+            </goals>
             <configuration>
+              <compileSourceRoots>${project.build.sourceDirectory}</compileSourceRoots>
+              <outputDirectory>${project.build.directory}/lint-main</outputDirectory>
               <compilerArgs combine.children="append">
                 <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.listguard</arg>
               </compilerArgs>
             </configuration>
           </execution>
           <execution>
-            <id>default-testCompile</id>
+            <id>lint-test</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>testCompile</goal>
+            </goals>
             <configuration>
+              <compileSourceRoots>${project.build.testSourceDirectory}</compileSourceRoots>
+              <outputDirectory>${project.build.directory}/lint-test</outputDirectory>
               <compilerArgs combine.children="append">
                 <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
               </compilerArgs>
