@@ -58,6 +58,7 @@ public final class NodeMonitor {
         .register(metrics);
     Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
     List.of(
+            replicas.getStorageMetrics(),
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),
             new ProcessorMetrics(),

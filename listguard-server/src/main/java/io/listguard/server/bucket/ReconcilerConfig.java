@@ -80,7 +80,7 @@ public record ReconcilerConfig(
           "reconciler.ownership-grace",
           "2m",
           "How long a node keeps serving while it cannot reach the store, and so could miss a takeover. A restore waits for the longest value that the cluster has had.");
-  private static final Setting<Duration> CLOCK_MARGIN =
+  public static final Setting<Duration> CLOCK_MARGIN =
       Setting.ofDuration(
           "reconciler.clock-margin",
           "1s",

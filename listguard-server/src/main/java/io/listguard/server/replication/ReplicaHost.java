@@ -35,6 +35,7 @@ import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import io.listguard.server.replication.topology.TopologyPlanner;
 import io.listguard.server.replication.topology.TopologyStore;
+import io.listguard.server.storage.AppliedBatchMetrics;
 import io.listguard.server.storage.DurableFiles;
 import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.StorageEngine;
@@ -364,6 +365,10 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   /** Returns the smoothed round-trip time of pings to {@code nodeId}, up to 10 ms. */
   public long getRoundTripNanos(int nodeId) {
     return context.peers().getRoundTripNanos(nodeId);
+  }
+
+  public AppliedBatchMetrics getStorageMetrics() {
+    return context.engine().getMetrics();
   }
 
   public Endpoints getClientEndpoints() {

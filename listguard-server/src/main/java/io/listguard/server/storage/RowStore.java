@@ -78,6 +78,7 @@ public final class RowStore implements ReplicaRows, AutoCloseable {
   public void apply(long index, byte[] encodedBatch) {
     RocksDB rows = acquireDatabase();
     try (var batch = new WriteBatch(encodedBatch)) {
+      engine.appliedBatches.recordEntry(encodedBatch.length, batch.count());
       batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(index));
       rows.write(engine.writeOptions, batch);
       appliedIndex = index;

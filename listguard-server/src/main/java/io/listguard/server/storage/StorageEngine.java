@@ -51,6 +51,7 @@ public final class StorageEngine implements AutoCloseable {
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   final Options options;
   final WriteOptions writeOptions;
+  final AppliedBatchMetrics appliedBatches = new AppliedBatchMetrics();
 
   static {
     // By default the extracted library is deleted at exit, so each kill -9 would leave a copy.
@@ -81,6 +82,10 @@ public final class StorageEngine implements AutoCloseable {
                     DELETION_WINDOW_SIZE, DELETION_WINDOW_SIZE / 2, 0))));
     // The Raft log is the write-ahead log.
     writeOptions = register(new WriteOptions()).setDisableWAL(true);
+  }
+
+  public AppliedBatchMetrics getMetrics() {
+    return appliedBatches;
   }
 
   private DBOptions createDatabaseOptions(long writeBufferBytes) {

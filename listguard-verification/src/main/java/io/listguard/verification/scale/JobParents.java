@@ -1,6 +1,7 @@
 package io.listguard.verification.scale;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import io.listguard.client.ListGuardException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
@@ -17,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The directories that jobs commit into. Every tenth job gets one that is merged with the store.
@@ -30,7 +32,8 @@ final class JobParents {
   static final int DAYS_PER_TABLE = 227;
 
   private final AtomicInteger jobCount = new AtomicInteger();
-  private final List<Job> jobsInMergedParents = new CopyOnWriteArrayList<>();
+  private final List<List<Job>> jobsByMergedParent =
+      Stream.<List<Job>>generate(CopyOnWriteArrayList::new).limit(MERGED_COUNT).toList();
   private final String authoritativeRoot;
   private final int firstTable;
 
@@ -106,7 +109,7 @@ final class JobParents {
             fileCount,
             new JobFiles(ThreadLocalRandom.current().nextLong()));
     if (merged) {
-      jobsInMergedParents.add(job);
+      jobsByMergedParent.get(number / 10 % MERGED_COUNT).add(job);
     }
     return job;
   }
@@ -118,7 +121,8 @@ final class JobParents {
   CompletableFuture<Void> checkMergedListing(ClientPool readers, int number) {
     String path = getMergedPath(number % MERGED_COUNT);
     Map<Job, Job.State> statesBefore = new HashMap<>();
-    jobsInMergedParents.forEach(job -> statesBefore.put(job, job.state));
+    List<Job> jobs = jobsByMergedParent.get(number % MERGED_COUNT);
+    jobs.forEach(job -> statesBefore.put(job, job.state));
     return readers
         .call(client -> client.listAsync(path))
         .thenAccept(
@@ -131,13 +135,12 @@ final class JobParents {
                       day ->
                           expected.addDirectory(
                               "day=" + Strings.padStart(Integer.toString(day), 3, '0')));
-              for (Job job : jobsInMergedParents) {
+              for (Job job : jobs) {
                 Job.State before = statesBefore.getOrDefault(job, Job.State.WRITING);
                 Job.State after = job.state;
                 boolean required = before == Job.State.COMMITTED && after == Job.State.COMMITTED;
                 boolean allowed = before != Job.State.DELETED && after != Job.State.WRITING;
-                if (job.parent.equals(path)
-                    && (required || (allowed && actual.contains(job.name + "/")))) {
+                if (required || (allowed && actual.contains(job.name + "/"))) {
                   expected.addDirectory(job.name);
                 }
               }
@@ -151,7 +154,7 @@ final class JobParents {
     for (int table = 0; table < MERGED_COUNT; table++) {
       context.checkBucket(getMergedPath(table) + "/" + TEMPORARY_NAME);
     }
-    for (Job job : jobsInMergedParents) {
+    for (Job job : Iterables.concat(jobsByMergedParent)) {
       if (job.state == Job.State.COMMITTED) {
         context.checkBucket(job.getPath());
       } else {

@@ -81,7 +81,8 @@ public final class NightCommand extends ScenarioCommand {
               readers,
               new InterfaceOptions().openReaders(context, readers),
               new ImportedTables(context, 0),
-              profile.getDirectorySizes());
+              profile.getDirectorySizes(),
+              /* changingDirectoryCount= */ 1);
       workload.preload(
           generator.getShare(Objects.requireNonNullElse(liveFileCount, profile.fileCount)));
       if (isFullSize()) {
@@ -99,19 +100,22 @@ public final class NightCommand extends ScenarioCommand {
 
   private void runNight(ScenarioContext context, NightlyWorkload workload, NightTimeline timeline)
       throws IOException {
-    int readRate = generator.getShare(getProfile().callsPerSecond);
-    int writeRate = generator.getShare(selectValue(fileRate, 200, 11_500));
+    int readRate = getProfile().callsPerSecond;
+    int writeRate = selectValue(fileRate, 200, 11_500);
     long total =
         LongMath.divide(
             selectValue(fileCount, 6000L, 40_000_000L), generator.count, RoundingMode.UP);
-    var rates =
-        new NightlyMeasurement.Rates(
-            readRate,
-            2 * readRate,
-            writeRate,
-            writeRate,
-            readRate,
-            generator.getShare(getProfile().callsPerSecond / 100));
+    NightlyRates rates =
+        new NightlyRates(
+                readRate,
+                2.0 * readRate,
+                writeRate,
+                writeRate,
+                readRate,
+                readRate / 100.0,
+                /* coldListings= */ 0,
+                NightlyRates.DIRECTORY_CHANGES_PER_SECOND)
+            .getShare(generator);
     long startNanos = System.nanoTime();
     Map<String, OpenLoop> loops = new NightlyMeasurement(context, workload, rates).startLoops();
     List<OpenLoop> writeLoops =

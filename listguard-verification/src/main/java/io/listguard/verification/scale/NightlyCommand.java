@@ -7,6 +7,7 @@ import io.listguard.common.Units;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.rpc.TlsSettings;
+import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.Violation;
 import java.io.IOException;
@@ -29,11 +30,20 @@ public class NightlyCommand extends ScenarioCommand {
   private static final Duration FAULT_DELAY = Duration.ofSeconds(5);
   private static final Duration FAULT_RUN_DURATION = Duration.ofSeconds(20);
 
+  private static final double MIN_LOAD_FACTOR = 0.001;
+  private static final double MAX_LOAD_FACTOR = 50;
+
   /** Clients return to a failed node after this time. */
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(30);
 
   @Option(names = "--profile", description = "Sets the defaults: ${COMPLETION-CANDIDATES}.")
   NightlyProfile profile = NightlyProfile.TUNING;
+
+  @Option(
+      names = "--load-factor",
+      paramLabel = "N",
+      description = "Multiplies every rate and the preloaded and imported files, also given ones.")
+  private double loadFactor = 1;
 
   @Option(names = "--files", description = "Files committed before the measurement.")
   private @Nullable Integer fileCount;
@@ -153,7 +163,8 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Override
   Duration getDefaultTimeout() {
-    return Duration.ofMinutes(30).plus(requireNonNullElse(duration, Duration.ZERO));
+    return Duration.ofMinutes(30 * (long) Math.ceil(loadFactor))
+        .plus(requireNonNullElse(duration, Duration.ZERO));
   }
 
   @Override
@@ -166,7 +177,7 @@ public class NightlyCommand extends ScenarioCommand {
         SimulatorSettings.POLL_INTERVAL.key(),
         Units.formatDuration(pollInterval),
         SimulatorSettings.THREAD_COUNT.key(),
-        "3");
+        Long.toString(Math.max(3, Math.round(1.5 * loadFactor))));
   }
 
   @Override
@@ -181,11 +192,20 @@ public class NightlyCommand extends ScenarioCommand {
           "--existing-cluster excludes --await-converged, --kill-node, --pause-node,"
               + " --imported-files and --profile production");
     }
-    if (importedFileCount != null
-        && (importedFileCount < 0 || importedFileCount > ImportedTables.MAX_FILE_COUNT)) {
+    if (!(loadFactor >= MIN_LOAD_FACTOR && loadFactor <= MAX_LOAD_FACTOR)) {
       return Optional.of(
-          "--imported-files must be from 0 to %d, not %d"
-              .formatted(ImportedTables.MAX_FILE_COUNT, importedFileCount));
+          "--load-factor must be from %s to %s, not %s"
+              .formatted(MIN_LOAD_FACTOR, MAX_LOAD_FACTOR, loadFactor));
+    }
+    if (getImportedFileCount() < 0 || getImportedFileCount() > ImportedTables.MAX_FILE_COUNT) {
+      return Optional.of(
+          "--imported-files times --load-factor must be from 0 to %d, not %d"
+              .formatted(ImportedTables.MAX_FILE_COUNT, getImportedFileCount()));
+    }
+    if (getPreloadedFileCount() > Integer.MAX_VALUE) {
+      return Optional.of(
+          "--files times --load-factor must be at most %d, not %d"
+              .formatted(Integer.MAX_VALUE, getPreloadedFileCount()));
     }
     return directorySizes == null
             || Set.copyOf(directorySizes).size() == NightlyWorkload.SIZE_CLASS_COUNT
@@ -202,9 +222,7 @@ public class NightlyCommand extends ScenarioCommand {
     Optional<ClusterProcess> killed =
         Optional.ofNullable(killedProcessName).map(context::getProcess);
     // The import waits one lag bound and then runs beside the preload.
-    var importedTables =
-        new ImportedTables(
-            context, requireNonNullElse(importedFileCount, defaults.getImportedFileCount()));
+    var importedTables = new ImportedTables(context, getImportedFileCount());
     importedTables.startImport();
     ClientPool writers =
         context.createClients(
@@ -221,7 +239,9 @@ public class NightlyCommand extends ScenarioCommand {
             readers,
             interfaceOptions.openReaders(context, readers),
             importedTables,
-            getDirectorySizes());
+            getDirectorySizes(),
+            getRates(getListingRates().get(0)).getChangingDirectoryCount());
+    context.putFigure("load_factor", loadFactor);
     String root = JobParents.getAuthoritativeRoot(generator);
     CommitProbe.Anomalies direct = CommitProbe.runOnStore(context);
     CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);
@@ -235,7 +255,7 @@ public class NightlyCommand extends ScenarioCommand {
           Violation.Kind.INCONCLUSIVE, "A direct reader saw no anomaly, so the store did not lag");
     }
 
-    workload.preload(getShare(fileCount, defaults.fileCount));
+    workload.preload(generator.getShare((int) getPreloadedFileCount()));
     if (defaults != NightlyProfile.SMALL && !noPreloadWait) {
       // So that the files which the measurement deletes are at their natural keys.
       context.waitForEmptyBacklog(root);
@@ -289,12 +309,23 @@ public class NightlyCommand extends ScenarioCommand {
         "store_latency",
         store.get(SimulatorSettings.LATENCY).compareTo(required.getStoreLatency()) >= 0);
     results.put(
-        "default_settings", context.getMaxLag().equals(required.lag) && !hasIndexOverrides());
+        "default_settings",
+        context.getMaxLag().equals(required.lag)
+            && !hasIndexOverrides()
+            && Stream.of(
+                    SimulatorSettings.LIST_LAG,
+                    SimulatorSettings.DELETE_LAG,
+                    SimulatorSettings.OVERWRITE_LAG)
+                .allMatch(lag -> store.get(lag).equals(required.lag)));
+    results.put(
+        "clock_margin",
+        node.get(ReconcilerConfig.CLOCK_MARGIN)
+            .equals(Settings.DEFAULTS.get(ReconcilerConfig.CLOCK_MARGIN)));
     results.put(
         "index_size",
-        writtenCount >= required.fileCount
+        writtenCount >= scaleCount(required.fileCount)
             && writtenCount + importedTables.getFileCount()
-                >= required.fileCount + required.getImportedFileCount());
+                >= scaleCount(required.fileCount + required.getImportedFileCount()));
     results.put(
         "workload",
         writers.getClientCount() >= required.writerCount
@@ -305,6 +336,38 @@ public class NightlyCommand extends ScenarioCommand {
         getWarmUpTime().compareTo(required.warmUp) >= 0
             && getMeasuredTime().compareTo(required.duration) >= 0);
     return results;
+  }
+
+  private long scaleCount(long count) {
+    return (long) Math.ceil(loadFactor * count);
+  }
+
+  private long getPreloadedFileCount() {
+    return scaleCount(requireNonNullElse(fileCount, getProfile().fileCount));
+  }
+
+  private long getImportedFileCount() {
+    return scaleCount(requireNonNullElse(importedFileCount, getProfile().getImportedFileCount()));
+  }
+
+  private List<Integer> getListingRates() {
+    return requireNonNullElse(listingRates, List.of(getProfile().callsPerSecond));
+  }
+
+  /** Returns this generator's rates, after the options and the load factor. */
+  private NightlyRates getRates(int listingRate) {
+    NightlyRates defaults = getProfile().getRates(listingRate);
+    return new NightlyRates(
+            listingRate,
+            (double) listingRate * lookupsPerListing,
+            createRate == null ? defaults.creates() : createRate,
+            deleteRate == null ? defaults.deletes() : deleteRate,
+            openRate == null ? defaults.opens() : openRate,
+            mergedListingRate == null ? defaults.mergedListings() : mergedListingRate,
+            defaults.coldListings(),
+            defaults.directoryChanges())
+        .multiplyBy(loadFactor)
+        .getShare(generator);
   }
 
   private List<Integer> getDirectorySizes() {
@@ -335,46 +398,37 @@ public class NightlyCommand extends ScenarioCommand {
   private NightlyMeasurement measureRates(
       ScenarioContext context, NightlyWorkload workload, Map<String, Boolean> setupResults)
       throws IOException {
-    int defaultRate = getProfile().callsPerSecond;
-    List<NightlyMeasurement> measurements =
-        requireNonNullElse(listingRates, List.of(defaultRate)).stream()
-            .map(
-                rate ->
-                    new NightlyMeasurement(
-                        context,
-                        workload,
-                        new NightlyMeasurement.Rates(
-                            generator.getShare(rate),
-                            generator.getShare(rate) * lookupsPerListing,
-                            getShare(createRate, defaultRate),
-                            getShare(deleteRate, defaultRate),
-                            getShare(openRate, defaultRate),
-                            getShare(mergedListingRate, defaultRate / 100))))
-            .toList();
+    List<Integer> rates = getListingRates();
+    NightlyMeasurement measurement =
+        new NightlyMeasurement(context, workload, getRates(rates.get(0)));
     Duration warmUpTime = getWarmUpTime();
     if (!warmUpTime.isZero()) {
       context.putFigure(
-          "warm_up_backlog_count",
-          measurements.get(0).run(warmUpTime).getOrDefault("backlog_count", 0));
+          "warm_up_backlog_count", measurement.run(warmUpTime).getOrDefault("backlog_count", 0));
     }
-    for (int step = 0; step < measurements.size(); step++) {
+    for (int step = 0; step < rates.size(); step++) {
+      measurement = new NightlyMeasurement(context, workload, getRates(rates.get(step)));
       reportFigures(
           context,
-          measurements.size() == 1 ? "" : "step_" + (step + 1) + "_",
-          measureStep(context, measurements.get(step), setupResults));
+          rates.size() == 1 ? "" : "step_" + (step + 1) + "_",
+          measureStep(context, measurement, rates.get(step), setupResults));
     }
-    return measurements.get(measurements.size() - 1);
+    return measurement;
   }
 
   private Map<String, Number> measureStep(
-      ScenarioContext context, NightlyMeasurement measurement, Map<String, Boolean> setupResults)
+      ScenarioContext context,
+      NightlyMeasurement measurement,
+      int listingRate,
+      Map<String, Boolean> setupResults)
       throws IOException {
     context.logProgress("measuring for " + Units.formatDuration(getMeasuredTime()));
     Map<String, Number> figures = measurement.run(getMeasuredTime());
     var conditions = new NightlyConditions(figures);
     if (getProfile() == NightlyProfile.PRODUCTION) {
       conditions.checkProductionLoad(
-          measurement.rates().listings(), getMeasuredTime().toNanos() / 1e9);
+          getProfile().getRates(listingRate).multiplyBy(loadFactor).getShare(generator),
+          getMeasuredTime().toNanos() / 1e9);
     }
     conditions.addResults(setupResults);
     conditions.addFigures();

@@ -25,23 +25,22 @@ final class NightlyConditions {
   }
 
   /** Checks the further measured conditions of {@code production}. */
-  void checkProductionLoad(int listingRate, double seconds) {
+  void checkProductionLoad(NightlyRates required, double seconds) {
     results.put("cold_listing_latency", areListingsWithinLimits("cold"));
     results.put("lookup_latency", getFigure("lookup_p99_ms") <= 100);
     results.put("commit_latency", getFigure("authoritative_commit_p99_ms") <= 100);
+    results.put("merged_commit_latency", getFigure("merged_commit_p99_ms") <= 250);
     results.put("create_latency", getFigure("create_p99_ms") <= 250);
     results.put("merged_listing_latency", getFigure("merged_listing_p99_ms") <= 250);
-    int rate = NightlyProfile.PRODUCTION.callsPerSecond;
     results.put(
         "rates",
-        isRateAchieved("listings", listingRate / 2.0, 2, seconds)
-            && isRateAchieved("lookups", 2.0 * listingRate, 1, seconds)
-            && isRateAchieved("creates", rate, 1, seconds)
-            && isRateAchieved("deletes", rate, 1, seconds)
-            && isRateAchieved("opens", rate, 1, seconds)
-            && isRateAchieved("merged_listings", rate / 100.0, 1, seconds)
-            && isRateAchieved(
-                "cold_listings", NightlyMeasurement.COLD_LISTINGS_PER_SECOND, 1, seconds));
+        isRateAchieved("listings", required.listings() / 2, 2, seconds)
+            && isRateAchieved("lookups", required.lookups(), 1, seconds)
+            && isRateAchieved("creates", required.creates(), 1, seconds)
+            && isRateAchieved("deletes", required.deletes(), 1, seconds)
+            && isRateAchieved("opens", required.opens(), 1, seconds)
+            && isRateAchieved("merged_listings", required.mergedListings(), 1, seconds)
+            && isRateAchieved("cold_listings", required.coldListings(), 1, seconds));
     results.put("level_backlog", getFigure("backlog_rise_percent") <= MAX_BACKLOG_RISE_PERCENT);
   }
 

@@ -3,6 +3,7 @@ package io.listguard.verification.scale;
 import com.google.common.base.Ascii;
 import io.listguard.common.Units;
 import io.listguard.protocol.wire.ReconcilerStatus;
+import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -14,10 +15,8 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Runs the workload at fixed rates for a fixed time, and computes its figures. */
-record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rates rates) {
-  static final int COLD_LISTINGS_PER_SECOND = 20;
+record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, NightlyRates rates) {
   private static final int BACKLOG_SAMPLE_SECONDS = 10;
-  private static final int CHANGES_PER_SECOND = 20 * NightlyWorkload.SIZE_CLASS_COUNT;
 
   private static final Map<String, Integer> READS_PER_CALL =
       Map.of("listing_pair", 2, "lookup", 1, "open", 1, "merged_listing", 1, "cold_listing", 1);
@@ -25,17 +24,14 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
   /** An arrival is dropped if this many seconds of arrivals are in flight. */
   private static final int MAX_PENDING_SECONDS = 6;
 
-  /** Calls per second. */
-  record Rates(
-      int listings, int lookups, int creates, int deletes, int opens, int mergedListings) {}
-
   /** Returns the figures. */
   Map<String, Number> run(Duration duration) throws IOException {
     context.getBarrier().waitForAll();
     workload.latencies.takeInterval();
-    Optional<PeerTraffic> trafficBefore = context.readPeerTraffic();
+
     var backlog = new BacklogTrend();
     backlog.addSample(0, context.getInspector().countPendingItems());
+    Optional<NodeMetrics> metricsBefore = context.readNodeMetrics();
     Map<String, Double> totalsBefore = readTotals();
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
     long retiredBefore = context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT);
@@ -46,14 +42,17 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     loops.values().forEach(OpenLoop::stopArrivals);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     Map<String, Double> totals = readTotals();
-    Optional<PeerTraffic> traffic = context.readPeerTraffic();
+    Optional<NodeMetrics> metrics = context.readNodeMetrics();
 
     Map<String, Number> figures = new LinkedHashMap<>();
     long droppedCount = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT) - skippedBefore;
     long readCount = 0;
+    long callCount = 0;
     for (Map.Entry<String, OpenLoop> loop : loops.entrySet()) {
       OpenLoop.Result result = loop.getValue().stop();
       droppedCount += result.droppedCount();
+      callCount +=
+          READS_PER_CALL.getOrDefault(loop.getKey(), 1) * result.latencyMicros().getTotalCount();
       readCount +=
           READS_PER_CALL.getOrDefault(loop.getKey(), 0) * result.latencyMicros().getTotalCount();
       if (!loop.getKey().equals("listing_pair")) {
@@ -70,9 +69,23 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     totals.forEach(
         (name, total) ->
             figures.put(name, (total - totalsBefore.getOrDefault(name, 0.0)) / seconds));
-    if (traffic.isPresent() && trafficBefore.isPresent()) {
-      traffic.get().addFigures(figures, trafficBefore.get(), seconds, readCount);
+    figures.put("calls_per_second", callCount / seconds);
+    if (metrics.isPresent() && metricsBefore.isPresent()) {
+      PeerTraffic.parseMetrics(metrics.get().text())
+          .addFigures(
+              figures, PeerTraffic.parseMetrics(metricsBefore.get().text()), seconds, readCount);
+      int replicaCount = context.getIndexNode(0).getSettings().get(NodeSettings.REPLICA_COUNT);
+      Map<String, Double> nodeTotalsBefore = metricsBefore.get().getTotals(replicaCount);
+      metrics
+          .get()
+          .getTotals(replicaCount)
+          .forEach(
+              (name, total) ->
+                  figures.put(
+                      name + "_per_second",
+                      (total - nodeTotalsBefore.getOrDefault(name, 0.0)) / seconds));
     }
+    CostFigures.addFigures(figures);
     long backlogCount = context.getInspector().countPendingItems();
     backlog.addSample(seconds, backlogCount);
     figures.put("backlog_count", backlogCount);
@@ -96,7 +109,10 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
       throws IOException {
     var nextSampleSeconds = new AtomicLong(BACKLOG_SAMPLE_SECONDS);
     context.waitUntil(
-        Units.formatDuration(duration) + " at " + rates.listings + " listings/s have passed",
+        Units.formatDuration(duration)
+            + " at "
+            + Math.round(rates.listings())
+            + " listings/s have passed",
         () -> {
           long elapsedNanos = System.nanoTime() - startNanos;
           if (elapsedNanos > duration.toNanos()) {
@@ -115,28 +131,30 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     loops.put(
         "listing_pair",
         startLoop(
-            rates.listings / 2.0, (number, scheduledNanos) -> workload.listTwice(scheduledNanos)));
+            rates.listings() / 2.0,
+            (number, scheduledNanos) -> workload.listTwice(scheduledNanos)));
     loops.put(
         "lookup",
-        startLoop(rates.lookups, (number, scheduledNanos) -> workload.lookUpFile(number)));
+        startLoop(rates.lookups(), (number, scheduledNanos) -> workload.lookUpFile(number)));
     loops.put(
-        "create", startLoop(rates.creates, (number, scheduledNanos) -> workload.createFile()));
+        "create", startLoop(rates.creates(), (number, scheduledNanos) -> workload.createFile()));
     loops.put(
-        "delete", startLoop(rates.deletes, (number, scheduledNanos) -> workload.deleteFile()));
-    loops.put("open", startLoop(rates.opens, (number, scheduledNanos) -> workload.readFile()));
+        "delete", startLoop(rates.deletes(), (number, scheduledNanos) -> workload.deleteFile()));
+    loops.put("open", startLoop(rates.opens(), (number, scheduledNanos) -> workload.readFile()));
     loops.put(
         "merged_listing",
         startLoop(
-            rates.mergedListings, (number, scheduledNanos) -> workload.listMergedParent(number)));
+            rates.mergedListings(), (number, scheduledNanos) -> workload.listMergedParent(number)));
     loops.put(
         "directory_change",
         startLoop(
-            CHANGES_PER_SECOND, (number, scheduledNanos) -> workload.changeDirectory(number)));
+            rates.directoryChanges(),
+            (number, scheduledNanos) -> workload.changeDirectory(number)));
     if (workload.hasImportedTables()) {
       loops.put(
           "cold_listing",
           startLoop(
-              COLD_LISTINGS_PER_SECOND,
+              rates.coldListings(),
               (number, scheduledNanos) -> workload.listImportedDirectory(scheduledNanos)));
     }
     return loops;
@@ -180,9 +198,11 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Rat
     context
         .getStoreRequestCounts()
         .forEach(
-            (operation, count) ->
-                totals.put(
-                    "store_" + Ascii.toLowerCase(operation) + "_per_second", count.doubleValue()));
+            (operation, count) -> {
+              totals.put(
+                  "store_" + Ascii.toLowerCase(operation) + "_per_second", count.doubleValue());
+              totals.merge("store_requests_per_second", count.doubleValue(), Double::sum);
+            });
     totals.put(
         "pruned_tombstones_per_second",
         (double) sumOverNodes(ReconcilerStatus::getPrunedTombstoneCount));

@@ -37,6 +37,19 @@ enum NightlyProfile {
     this.writerCount = writerCount;
   }
 
+  /** Returns the rates at load factor 1, for {@code listingRate} listings a second. */
+  NightlyRates getRates(int listingRate) {
+    return new NightlyRates(
+        listingRate,
+        2.0 * listingRate,
+        callsPerSecond,
+        callsPerSecond,
+        callsPerSecond,
+        callsPerSecond / 100.0,
+        NightlyRates.COLD_LISTINGS_PER_SECOND,
+        NightlyRates.DIRECTORY_CHANGES_PER_SECOND);
+  }
+
   long getImportedFileCount() {
     return this == PRODUCTION ? 35_000_000 : 0;
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The calls of the nightly commit-and-list cycle. Each checks its answer. */
 final class NightlyWorkload {
@@ -31,7 +32,7 @@ final class NightlyWorkload {
       String firstLatencyName,
       String repeatedLatencyName,
       JobPipeline jobs,
-      ChangingDirectory changing) {}
+      List<ChangingDirectory> changing) {}
 
   final Latencies latencies = new Latencies();
   final LongAdder listedEntryCount = new LongAdder();
@@ -51,7 +52,8 @@ final class NightlyWorkload {
       ClientPool readers,
       Supplier<DirectoryReader> directoryReaders,
       ImportedTables importedTables,
-      List<Integer> directorySizes) {
+      List<Integer> directorySizes,
+      int changingDirectoryCount) {
     this.context = context;
     this.writers = writers;
     this.readers = readers;
@@ -69,7 +71,9 @@ final class NightlyWorkload {
               "first_listing_" + size,
               "repeated_listing_" + size,
               new JobPipeline(context, writers, parents, latencies, size),
-              new ChangingDirectory(changingPath, size)));
+              IntStream.range(0, changingDirectoryCount)
+                  .mapToObj(index -> new ChangingDirectory(changingPath + "-" + index, size))
+                  .toList()));
     }
   }
 
@@ -81,14 +85,18 @@ final class NightlyWorkload {
       int jobCount =
           (int) Math.max(2, Math.round(fileCount * FILE_SHARES[index] / sizeClass.fileCount));
       context.logProgress("committing " + jobCount + " jobs of " + sizeClass.fileCount + " files");
-      sizeClass.changing.createFiles(context, writers);
+      for (ChangingDirectory directory : sizeClass.changing) {
+        directory.createFiles(context, writers);
+      }
       double rate =
           context.runCalls(
               jobCount * sizeClass.fileCount,
               getPreloadConcurrency(writers),
               unused -> sizeClass.jobs.createNextFile());
       context.putFigure("preload_creates_per_second", rate);
-      context.addCount(PRELOADED_FILE_COUNT, (jobCount + 1L) * sizeClass.fileCount);
+      context.addCount(
+          PRELOADED_FILE_COUNT,
+          ((long) jobCount + sizeClass.changing.size()) * sizeClass.fileCount);
     }
   }
 
@@ -114,7 +122,8 @@ final class NightlyWorkload {
   }
 
   CompletableFuture<Void> changeDirectory(int number) {
-    return sizeClasses.get(number % SIZE_CLASS_COUNT).changing.applyNextChange(writers);
+    List<ChangingDirectory> directories = sizeClasses.get(number % SIZE_CLASS_COUNT).changing;
+    return directories.get(number / SIZE_CLASS_COUNT % directories.size()).applyNextChange(writers);
   }
 
   CompletableFuture<Void> listMergedParent(int number) {
@@ -134,7 +143,7 @@ final class NightlyWorkload {
     SizeClass sizeClass = chooseSizeClass(LISTING_SHARES);
     ListingTarget target =
         ThreadLocalRandom.current().nextInt(10) == 0
-            ? sizeClass.changing
+            ? sizeClass.changing.get(ThreadLocalRandom.current().nextInt(sizeClass.changing.size()))
             : sizeClass.jobs.retainPopularJob();
     DirectoryReader reader = directoryReaders.get();
     reader.clearCache(target.getPath());

@@ -1,10 +1,6 @@
 package io.listguard.verification.scale;
 
-import io.listguard.launcher.ClusterProcess;
-import java.io.IOException;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -16,19 +12,6 @@ record PeerTraffic(SortedMap<String, Double> requestCounts) {
       Pattern.compile(
           "^listguard_peer_requests_total\\{kind=\"([a-z-]+)\",service=\"([a-z]+)\"} (\\S+)$",
           Pattern.MULTILINE);
-
-  /** The result is empty if there is no node, or if one does not answer. */
-  static Optional<PeerTraffic> readMetrics(List<ClusterProcess> nodes, String token) {
-    var text = new StringBuilder();
-    try {
-      for (ClusterProcess node : nodes) {
-        text.append(node.readMetrics(token));
-      }
-    } catch (IOException e) {
-      return Optional.empty(); // A run may kill or pause a node.
-    }
-    return nodes.isEmpty() ? Optional.empty() : Optional.of(parseMetrics(text));
-  }
 
   static PeerTraffic parseMetrics(CharSequence text) {
     SortedMap<String, Double> counts = new TreeMap<>();

@@ -187,8 +187,8 @@ final class ScenarioContext implements Closeable {
   }
 
   /** The result is empty for an existing cluster, and while a node does not answer. */
-  Optional<PeerTraffic> readPeerTraffic() {
-    return PeerTraffic.readMetrics(
+  Optional<NodeMetrics> readNodeMetrics() {
+    return NodeMetrics.readFromNodes(
         getProcesses(ProcessRole.INDEX), environment.getOrDefault("LISTGUARD_TOKEN", ""));
   }
 

@@ -24,7 +24,8 @@ class NightlyConditionsTest {
             "lookup",
             "authoritative_commit")
         .forEach(name -> figures.put(name + "_p99_ms", 100));
-    List.of("create", "merged_listing").forEach(name -> figures.put(name + "_p99_ms", 250));
+    List.of("create", "merged_listing", "merged_commit")
+        .forEach(name -> figures.put(name + "_p99_ms", 250));
     List.of("first", "cold").forEach(kind -> figures.put(kind + "_listing_100000_p99_ms", 500));
     List.of("listings", "creates", "deletes", "opens")
         .forEach(name -> figures.put(name + "_per_second", 4950));
@@ -41,7 +42,7 @@ class NightlyConditionsTest {
 
   private static NightlyConditions checkProduction(Map<String, Number> figures) {
     var conditions = new NightlyConditions(figures);
-    conditions.checkProductionLoad(5000, 600);
+    conditions.checkProductionLoad(NightlyProfile.PRODUCTION.getRates(5000), 600);
     conditions.addFigures();
     return conditions;
   }
@@ -65,6 +66,7 @@ class NightlyConditionsTest {
     "cold_listing_100000_p99_ms, 501, cold_listing_latency, false",
     "lookup_p99_ms, 101, lookup_latency, false",
     "authoritative_commit_p99_ms, 101, commit_latency, false",
+    "merged_commit_p99_ms, 251, merged_commit_latency, false",
     "create_p99_ms, 251, create_latency, false",
     "merged_listing_p99_ms, 251, merged_listing_latency, false",
     "listings_per_second, 4900, rates, false",
@@ -87,6 +89,80 @@ class NightlyConditionsTest {
     assertThat(figures)
         .containsEntry("condition_" + condition + "_met", 0)
         .containsEntry("conditions_met", 0);
+  }
+
+  @Test
+  void loadFactorRaisesRequiredRates() {
+    var conditions = new NightlyConditions(createFigures());
+
+    conditions.checkProductionLoad(NightlyProfile.PRODUCTION.getRates(5000).multiplyBy(1.1), 600);
+
+    assertThat(conditions.listFailures()).containsExactly("rates");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.2, 1, 20, 1", "1, 1, 100, 1", "2.5, 1, 250, 3", "1, 4, 100, 1", "10, 5, 200, 2"})
+  void changingDirectoryReceivesAtMostTwentyChangesPerSecond(
+      double loadFactor, int generatorCount, double expectedRate, int expectedDirectoryCount) {
+    var generator = new LoadGenerator();
+    generator.count = generatorCount;
+
+    NightlyRates rates =
+        NightlyProfile.PRODUCTION.getRates(5000).multiplyBy(loadFactor).getShare(generator);
+
+    assertThat(rates.creates()).isCloseTo(5000 * loadFactor / generatorCount, within(1e-6));
+    assertThat(rates.directoryChanges()).isCloseTo(expectedRate, within(1e-6));
+    assertThat(rates.getChangingDirectoryCount()).isEqualTo(expectedDirectoryCount);
+  }
+
+  @Test
+  void nodeTotalsCountRowsPerReplicaAndAllocationsOfAllNodes() {
+    String node =
+        """
+        listguard_row_writes_total 7.0
+        listguard_log_bytes_total 1.5E3
+        listguard_log_entries_total 2.0
+        jvm_gc_memory_allocated_bytes_total 100.0
+        jvm_memory_used_bytes{area="heap",id="G1 Eden Space"} 10.0
+        jvm_memory_used_bytes{area="heap",id="G1 Old Gen"} 1000.0
+        """;
+
+    assertThat(new NodeMetrics(node.repeat(6)).getTotals(3))
+        .isEqualTo(
+            Map.of(
+                "row_writes",
+                14.0,
+                "log_bytes",
+                3000.0,
+                "log_entries",
+                4.0,
+                "allocated_bytes",
+                660.0));
+  }
+
+  @Test
+  void costsPerFileExcludeOpensAndOmitUnmeasuredRates() {
+    Map<String, Number> figures =
+        new HashMap<>(
+            Map.of(
+                "creates_per_second",
+                100,
+                "opens_per_second",
+                50,
+                "store_requests_per_second",
+                450,
+                "row_writes_per_second",
+                300,
+                "index_cpu_cores",
+                0.5));
+
+    CostFigures.addFigures(figures);
+
+    assertThat(figures)
+        .containsEntry("store_requests_per_file", 4.0)
+        .containsEntry("row_writes_per_file", 3.0)
+        .containsEntry("index_cpu_micros_per_file", 5000.0)
+        .doesNotContainKeys("log_bytes_per_file", "store_cpu_micros_per_request");
   }
 
   @Property(seed = "1")

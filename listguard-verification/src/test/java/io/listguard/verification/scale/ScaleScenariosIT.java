@@ -119,9 +119,10 @@ class ScaleScenariosIT {
   @Test
   void shortProductionRunNamesItsUnmetConditions() {
     String arguments =
-        "nightly --profile=production --max-lag=1s --files=100 --imported-files=1"
-            + " --sizes=2,4,6,8,10 --writers=6 --readers=2 --listing-rate=50 --create-rate=20"
-            + " --delete-rate=10 --open-rate=20 --merged-listing-rate=2 --warm-up=0s --duration=3s"
+        "nightly --profile=production --max-lag=1s --files=50 --imported-files=1"
+            + " --sizes=2,4,6,8,10 --writers=6 --readers=2 --listing-rate=25 --create-rate=10"
+            + " --delete-rate=5 --open-rate=10 --merged-listing-rate=1 --warm-up=0s --duration=3s"
+            + " --load-factor=2"
             + " --peer-delay=2ms --set=cluster.partitions=2 --no-preload-wait";
     runCommand(new BenchCommand(), arguments.split(" "))
         .assertPassed(
@@ -129,6 +130,13 @@ class ScaleScenariosIT {
             "cold_listing_10_p99_ms",
             "peer_messages_per_second",
             "proxy_cpu_cores",
+            "load_factor 2.000",
+            "row_writes_per_file",
+            "log_bytes_per_file",
+            "allocated_bytes_per_file",
+            "store_requests_per_file",
+            "index_cpu_micros_per_file",
+            "condition_clock_margin_met 1",
             "condition_tls_met 1",
             "condition_store_latency_met 1",
             "condition_index_size_met 0",
