@@ -3,6 +3,7 @@ package io.listguard.hadoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Runs programs as a user would. Their output stays in {@code target/program-*}. */
+/** Runs programs as a user would. Their output stays in {@link #TEST_DIRECTORY}. */
 final class Programs {
   static final String SHADED_JAR = System.getProperty("listguard.shaded.jar");
+
+  /** No concurrent test JVM uses this directory. */
+  static final Path TEST_DIRECTORY =
+      Path.of(System.getProperty("listguard.test.directory", "target")).toAbsolutePath();
 
   private static final Set<Path> RESOLVED_FILES = new HashSet<>();
 
@@ -31,7 +36,7 @@ final class Programs {
   /** Checks that the command succeeds and returns its standard output. */
   static List<String> runCommand(Map<String, String> environment, List<String> command)
       throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory(Path.of("target"), "program-");
+    Path directory = Files.createTempDirectory(TEST_DIRECTORY, "program-");
     var builder =
         new ProcessBuilder(command)
             .redirectOutput(directory.resolve("stdout").toFile())
@@ -49,21 +54,24 @@ final class Programs {
 
   /** Returns the class path of an unmodified Spark. */
   static synchronized String resolveSpark(String artifact, String version) throws Exception {
-    Path classPathFile =
-        Path.of("target", artifact + "-" + version + ".classpath").toAbsolutePath();
+    Path classPathFile = TEST_DIRECTORY.resolve(artifact + "-" + version + ".classpath");
     if (RESOLVED_FILES.contains(classPathFile)) {
       return Files.readString(classPathFile);
     }
-    runCommand(
-        System.getenv(),
-        List.of(
-            System.getProperty("maven.home") + "/bin/mvn",
-            "--batch-mode",
-            "--file=../examples/spark/pom.xml",
-            "-Dspark.artifact=" + artifact,
-            "-Dspark.version=" + version,
-            "-Dmdep.outputFile=" + classPathFile,
-            "dependency:build-classpath"));
+    // Maven 3.8 does not lock its local repository against concurrent downloads.
+    try (var lockFile = new FileOutputStream("target/spark-download.lock")) {
+      lockFile.getChannel().lock();
+      runCommand(
+          System.getenv(),
+          List.of(
+              System.getProperty("maven.home") + "/bin/mvn",
+              "--batch-mode",
+              "--file=../examples/spark/pom.xml",
+              "-Dspark.artifact=" + artifact,
+              "-Dspark.version=" + version,
+              "-Dmdep.outputFile=" + classPathFile,
+              "dependency:build-classpath"));
+    }
     RESOLVED_FILES.add(classPathFile);
     return Files.readString(classPathFile);
   }

@@ -12,14 +12,14 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 
-/** One cluster at 90 s lag for all tests of a JVM. Its logs stay in {@code target/cluster}. */
+/** One cluster at 90 s lag for all tests of a JVM. Its logs stay in the test directory. */
 final class SharedCluster {
   static final LocalCluster CLUSTER = startCluster();
 
   private SharedCluster() {}
 
   private static LocalCluster startCluster() {
-    Path directory = Path.of("target", "cluster").toAbsolutePath();
+    Path directory = Programs.TEST_DIRECTORY.resolve("cluster");
     FileUtil.fullyDelete(directory.toFile());
     try {
       return LocalCluster.builder(Files.createDirectories(directory))

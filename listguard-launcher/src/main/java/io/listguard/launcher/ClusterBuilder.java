@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.PortRange;
 import io.listguard.common.Settings;
 import io.listguard.common.SettingsException;
 import io.listguard.common.ValueType;

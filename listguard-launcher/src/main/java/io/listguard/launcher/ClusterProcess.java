@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
+import io.listguard.common.PortRange;
 import io.listguard.common.Settings;
 import io.listguard.common.SettingsException;
 import io.listguard.server.IndexNode;

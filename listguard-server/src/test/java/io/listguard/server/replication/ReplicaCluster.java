@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.PortRange;
 import io.listguard.common.Settings;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.proto.Topology;
@@ -13,9 +14,6 @@ import io.listguard.server.replication.proto.TopologyFile;
 import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -42,6 +39,7 @@ final class ReplicaCluster implements AutoCloseable {
 
   private final Path directory;
   private final int groupCount;
+  private final PortRange portRange = PortRange.reserveFreeRange();
   private final Set<String> ports = new LinkedHashSet<>();
   private final Map<Integer, Process> processes = new TreeMap<>();
   private final Set<Integer> pausedNodeIds = new HashSet<>();
@@ -65,25 +63,14 @@ final class ReplicaCluster implements AutoCloseable {
   }
 
   /** Nodes that start after this call have {@code nodeCount} peers in their settings. */
-  void reservePorts(int nodeCount) throws IOException {
+  void reservePorts(int nodeCount) {
     while (ports.size() < nodeCount) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      if (isPortFree(port)) {
-        ports.add(String.valueOf(port));
-      }
+      ports.add(String.valueOf(portRange.getBasePort() + ports.size()));
     }
   }
 
   String getAddress(int nodeId) {
     return "127.0.0.1:" + List.copyOf(ports).get(nodeId);
-  }
-
-  private static boolean isPortFree(int port) throws IOException {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (BindException e) {
-      return false;
-    }
   }
 
   /** Starts a process whose host waits for the request "start". */
@@ -265,7 +252,8 @@ final class ReplicaCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     List.copyOf(processes.keySet()).forEach(this::killNodes);
+    portRange.close();
   }
 }

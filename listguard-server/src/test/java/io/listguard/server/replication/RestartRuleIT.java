@@ -52,7 +52,7 @@ final class RestartRuleIT {
   }
 
   @AfterEach
-  void closeCluster() {
+  void closeCluster() throws IOException {
     cluster.close();
   }
 

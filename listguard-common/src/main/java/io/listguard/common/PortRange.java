@@ -1,4 +1,4 @@
-package io.listguard.launcher;
+package io.listguard.common;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** Consecutive free loopback ports. Holding the last one keeps other launchers off the range. */
 public final class PortRange implements Closeable {
-  static final int SIZE = 200;
+  public static final int SIZE = 200;
 
   // Below the ephemeral ports, which outgoing connections could take while a process is down.
   private static final int FIRST_PORT = 3000;
