@@ -19,6 +19,7 @@
 
   <modules>
     <module>listguard-testing</module>
+    <module>listguard-test-runner</module>
     <module>listguard-common</module>
     <module>listguard-protocol</module>
     <module>listguard-objectstore</module>
