@@ -155,6 +155,8 @@ enum DirectScenario {
       tree.awaitLag();
       tree.createDirectory("owned");
       tree.putFile("owned/file");
+      // A write within this window is concurrent with the directory's creation, and may be listed.
+      sleepUninterruptibly(CONCURRENCY_WINDOW);
       tree.writeObject("owned/direct", tree.generateVersion(), /* hidden= */ true);
       tree.writeObject("owned/day=1/direct", tree.generateVersion(), /* hidden= */ true);
       tree.watchFiles(tree.getLagBound(), "owned/direct");

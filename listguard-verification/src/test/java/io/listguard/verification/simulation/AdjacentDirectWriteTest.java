@@ -88,6 +88,7 @@ class AdjacentDirectWriteTest {
     bucket.putObject("staging/day/direct", "second job");
     bucket.putObject("staging/day/hour/minute/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(VersionModel.CONCURRENCY_WINDOW);
     bucket.putObject("staging/day/later", "third job");
 
     assertThat(listFilesWhenIdle())
@@ -195,24 +196,22 @@ class AdjacentDirectWriteTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"directory", "directories", "marker", "put", "stream", "checked stream", "rename"})
-  void newDirectoryHidesAWriteThatFollowsItsCreation(String call) {
+  void newDirectoryHidesAWriteThatFollowsTheWindowOfItsCreation(String call) {
     world.await(client.createDirectoriesAsync("/job/attempt"));
-    // Its timeout is shorter than the return delay.
-    ListGuardClient creator =
-        deployment.startClient(1, /* singleNode= */ true, Duration.ofSeconds(2)).api();
     String file = "/staging/day/hour/file";
     CreateOptions options = CreateOptions.EXCLUSIVE.withParents();
     CompletableFuture<?> created =
         switch (call) {
-          case "directory" -> creator.createDirectoryAsync("/staging/day");
-          case "directories" -> creator.createDirectoriesAsync("/staging/day/hour/minute");
-          case "marker" -> creator.createMarkerAsync("/staging/day", /* exclusive= */ true);
-          case "put" -> creator.putAsync(file, new byte[0], options);
-          case "stream" -> creator.createAsync(file, options);
-          case "checked stream" -> creator.createCheckedAsync(file, options);
-          default -> creator.renameAsync("/job/attempt", "/staging/day");
+          case "directory" -> client.createDirectoryAsync("/staging/day");
+          case "directories" -> client.createDirectoriesAsync("/staging/day/hour/minute");
+          case "marker" -> client.createMarkerAsync("/staging/day", /* exclusive= */ true);
+          case "put" -> client.putAsync(file, new byte[0], options);
+          case "stream" -> client.createAsync(file, options);
+          case "checked stream" -> client.createCheckedAsync(file, options);
+          default -> client.renameAsync("/job/attempt", "/staging/day");
         };
     world.await(created);
+    world.runFor(VersionModel.CONCURRENCY_WINDOW);
     bucket.putObject("staging/day/late", "second job");
 
     assertThat(listFilesWhenIdle())
@@ -221,6 +220,27 @@ class AdjacentDirectWriteTest {
             call.equals("put")
                 ? List.of(file.substring(1), "staging/first")
                 : List.of("staging/first"));
+  }
+
+  @Test
+  void newDirectoryInAnAuthoritativeOneHidesAWriteThatFollowsAtOnce() {
+    world.await(client.createDirectoryAsync("/job"));
+    world.runFor(VersionModel.CONCURRENCY_WINDOW);
+    world.await(client.createDirectoryAsync("/job/attempt"));
+    bucket.putObject("job/attempt/late", "second job");
+
+    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
+  }
+
+  @Test
+  void writeThatIsConcurrentWithANewDirectoryKeepsItsBytesAndDoesNotOutlastADelete() {
+    world.await(client.createDirectoryAsync("/staging/day"));
+    bucket.putObject("staging/day/kept", "second job");
+    bucket.putObject("staging/day/deleted", "second job");
+    world.await(client.deleteObjectAsync("/staging/day/deleted"));
+
+    assertThat(listFilesWhenIdle()).isSubsetOf("staging/first", "staging/day/kept");
+    assertThat(bucket.getContents()).containsEntry("staging/day/kept", "second job");
   }
 
   @Test
@@ -415,6 +435,8 @@ class AdjacentDirectWriteTest {
   void earlierWriteThatIsOverwrittenBeforeItsImportIsListed() {
     bucket.putObject("staging/day/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
+    world.runFor(VersionModel.CONCURRENCY_WINDOW);
+    bucket.getControl().configure(Map.of("simulator.list-lag", "0s"));
     bucket.putObject("staging/day/direct", "third job");
 
     assertThat(listFilesWhenIdle())
@@ -474,19 +496,14 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  void renameIntoANewDirectoryPrecedesItsReturnDelay() {
-    world.await(client.createDirectoriesAsync("/job/attempt"));
-    CompletableFuture<Void> renamed =
-        client.createDirectoriesAndApplyAsync(
-            "/output", new Batch().rename("/job/attempt", "/output/day", /* overwrite= */ false));
-    world.runFor(Duration.ofSeconds(1));
-    assertThat(world.await(client.listAsync("/output", ListOptions.RECURSIVE)))
-        .map(ListingEntry::toKey)
-        .containsExactly("day/");
-    world.await(renamed);
-    bucket.putObject("output/late", "second job");
+  void creationAndCommitInAMergedDirectoryHaveNoReturnDelay() {
+    long startNanos = world.nanoTime();
+    world.await(client.createDirectoriesAsync("/staging/job/attempt"));
+    world.await(client.renameAsync("/staging/job/attempt", "/staging/day"));
 
-    assertThat(listFilesWhenIdle()).containsExactly("staging/first");
+    assertThat(Duration.ofNanos(world.nanoTime() - startNanos))
+        .as("simulated time of the calls; a return delay is a whole number of seconds")
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

@@ -40,7 +40,15 @@ final class VersionModel {
   private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(200).toNanos();
 
   /** An interval in which {@code directory} was certainly authoritative and never imported. */
-  private record ClosedDirectory(String directory, long startNanos, long endNanos) {}
+  private record ClosedDirectory(String directory, long startNanos, long endNanos) {
+    /**
+     * The creation does not wait for its cutoff, so a write within the window is concurrent with it.
+     * If the parent is closed too, the parent's own interval still hides that write.
+     */
+    boolean hidesWriteAt(long writeNanos) {
+      return startNanos + WINDOW_NANOS < writeNanos;
+    }
+  }
 
   private final BucketHistory history;
   private final long lagNanos;
@@ -102,7 +110,7 @@ final class VersionModel {
         .anyMatch(
             closed ->
                 isUnder(stripSlash(key), closed.directory())
-                    && closed.startNanos() <= writeNanos
+                    && closed.hidesWriteAt(writeNanos)
                     && closed.startNanos() < startNanos
                     && endNanos < closed.endNanos()
                     && !mayHaveEarlierVersion(key, closed, startNanos, endNanos));
@@ -116,7 +124,7 @@ final class VersionModel {
             state ->
                 state.version.direct()
                     && state.version.key().equals(key)
-                    && state.version.writeNanos() < closed.startNanos()
+                    && !closed.hidesWriteAt(state.version.writeNanos())
                     && state.mayHaveKey(key::equals, startNanos, endNanos));
   }
 
