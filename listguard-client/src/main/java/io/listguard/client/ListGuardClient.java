@@ -221,15 +221,6 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
-   * As {@link #createDirectoriesAsync} followed by {@link #applyAsync}, but the wait after a
-   * creation in a merged directory follows {@code batch}.
-   */
-  public CompletableFuture<Void> createDirectoriesAndApplyAsync(String path, Batch batch) {
-    return callWithNewPath(
-        path, parsed -> namespace.applyUnder(parsed, Mutation.of(batch)).thenRun(() -> {}));
-  }
-
-  /**
    * Creates a directory and its parents as S3's PutObject of {@code path/} does: {@link
    * #deleteEmptiedDirectoryAsync} leaves it. With {@code exclusive}, an existing directory fails
    * with {@code ALREADY_EXISTS}.

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** A mutation with valid paths that is not yet bound to parent directories or a request id. */
 final class Mutation {
@@ -121,12 +120,6 @@ final class Mutation {
 
   List<NamespacePath> getParents() {
     return List.copyOf(targetsByParent.keySet());
-  }
-
-  Stream<NamespacePath> streamPaths() {
-    return targetsByParent.values().stream()
-        .flatMap(List::stream)
-        .map(target -> NamespacePath.parse(target.getPath()));
   }
 
   List<String> getRemovedPaths() {

@@ -10,7 +10,6 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FallbackObject;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,8 +35,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lookups and mutations.
@@ -59,16 +55,12 @@ final class NamespaceClient {
   private final ObjLongConsumer<NamespacePath> creationListener;
   private final Map<NamespacePath, PendingCreation> pendingCreations;
 
-  /** The running return delays of the directories that this client has created. */
-  private final Map<NamespacePath, CompletableFuture<?>> returnDelays;
-
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
     this.scheduler = sender.getScheduler();
     handles = new HandleCache();
     creationListener = (path, id) -> {};
     pendingCreations = new ConcurrentHashMap<>();
-    returnDelays = new ConcurrentHashMap<>();
   }
 
   /** Shares the caches of {@code origin}. */
@@ -86,7 +78,6 @@ final class NamespaceClient {
     scheduler = origin.scheduler;
     handles = origin.handles;
     pendingCreations = origin.pendingCreations;
-    returnDelays = origin.returnDelays;
   }
 
   CompletableFuture<Entry> lookup(NamespacePath path) {
@@ -102,9 +93,7 @@ final class NamespaceClient {
 
   /** Returns the directory that {@code path} leads to at some instant during the call. */
   CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
-    CompletableFuture<ResolvedDirectory> resolved =
-        resolve(path, createMissing, sender.createDeadline());
-    return createMissing ? awaitReturnDelays(Stream.of(path), resolved) : resolved;
+    return resolve(path, createMissing, sender.createDeadline());
   }
 
   /** Returns the directory that the parent of {@code path} leads to, or has recently led to. */
@@ -126,20 +115,12 @@ final class NamespaceClient {
             throw new RequestException(ErrorCode.ALREADY_EXISTS, path + " already exists");
           }
         };
-    return awaitReturnDelays(
-        Stream.of(path),
-        resolve(
-            path.getParent(),
-            path.getName(),
-            check,
-            options.createParents(),
-            sender.createDeadline()));
+    return resolve(
+        path.getParent(), path.getName(), check, options.createParents(), sender.createDeadline());
   }
 
   CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
-    return awaitReturnDelays(
-        Stream.of(path),
-        createDirectory(path, /* createParents= */ false, sender.createDeadline()));
+    return createDirectory(path, /* createParents= */ false, sender.createDeadline());
   }
 
   private CompletableFuture<ResolvedDirectory> createDirectory(
@@ -165,57 +146,14 @@ final class NamespaceClient {
     boolean probablyAbsent =
         !path.isRoot() && handles.get(path) == null && handles.get(path.getParent()) != null;
     return probablyAbsent
-        ? awaitReturnDelays(Stream.of(path), createUnlessPresent(path, sender.createDeadline()))
+        ? createUnlessPresent(path, sender.createDeadline())
         : resolveDirectory(path, /* createMissing= */ true);
-  }
-
-  /** Applies {@code mutation} as soon as the missing directories of {@code parent} are created. */
-  CompletableFuture<Response> applyUnder(NamespacePath parent, Mutation mutation) {
-    return awaitReturnDelays(
-        Stream.of(parent),
-        resolve(parent, /* createMissing= */ true, sender.createDeadline())
-            .thenCompose(unused -> apply(mutation, /* createParents= */ false)));
   }
 
   /** Applies {@code mutation} in the directories that its paths lead to during the call. */
   CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
-    CompletableFuture<Response> applied =
-        resolveAndApply(
-            mutation,
-            createParents,
-            sender.createDeadline() + mutation.getProcessingTime().toNanos());
-    return createParents ? awaitReturnDelays(mutation.streamPaths(), applied) : applied;
-  }
-
-  /**
-   * Returns the result of {@code call} after the return delays of {@code paths} and their
-   * ancestors.
-   */
-  private <T> CompletableFuture<T> awaitReturnDelays(
-      Stream<NamespacePath> paths, CompletableFuture<T> call) {
-    return call.thenCompose(
-        result -> {
-          if (returnDelays.isEmpty()) {
-            return call;
-          }
-          return CompletableFuture.allOf(
-                  paths
-                      .flatMap(
-                          path ->
-                              IntStream.rangeClosed(1, path.getNames().size())
-                                  .mapToObj(path::getAncestor))
-                      .map(returnDelays::get)
-                      .filter(Objects::nonNull)
-                      .distinct()
-                      .toArray(CompletableFuture<?>[]::new))
-              .thenApply(unused -> result);
-        });
-  }
-
-  private void startReturnDelay(NamespacePath path, RpcMessage<Response> reply) {
-    CompletableFuture<?> delay = sender.delayReturn(reply);
-    returnDelays.put(path, delay);
-    Futures.addCallback(delay, unused -> returnDelays.remove(path, delay), failure -> {});
+    return resolveAndApply(
+        mutation, createParents, sender.createDeadline() + mutation.getProcessingTime().toNanos());
   }
 
   /**
@@ -468,9 +406,6 @@ final class NamespaceClient {
         .thenApply(
             reply -> {
               mutation.getRemovedPaths().forEach(handles::removeSubtree);
-              if (reply.message().getMutation().hasCreatedDirectory()) {
-                startReturnDelay(mutation.streamPaths().findFirst().orElseThrow(), reply);
-              }
               return reply.message();
             });
   }

@@ -94,9 +94,11 @@ final class ObjectRename {
           .applyAsync(batch.deleteIfMatch(destination.toString(), expectedEtag))
           .thenApply(unused -> false);
     }
-    return GatewayErrors.isNotFound(
+    CompletableFuture<Void> parentCreation =
         attemptCount == 1
-            ? guarded.applyAsync(batch)
-            : guarded.createDirectoriesAndApplyAsync(destination.getParent().toString(), batch));
+            ? CompletableFuture.completedFuture(null)
+            : guarded.createDirectoriesAsync(destination.getParent().toString());
+    return GatewayErrors.isNotFound(
+        parentCreation.thenCompose(unused -> guarded.applyAsync(batch)));
   }
 }

@@ -95,19 +95,11 @@ public final class RequestSender implements AutoCloseable {
     decorator.accept(request);
     return new RetriedCall(origin, RpcMessage.of(request.build()), policy)
         .start()
-        .thenCompose(
-            reply ->
-                // The delay must not use up the deadline of a call that goes on in that directory.
-                reply.message().getMutation().hasCreatedDirectory()
-                    ? CompletableFuture.completedFuture(reply)
-                    : delayReturn(reply));
+        .thenCompose(origin::delayReturn);
   }
 
-  /**
-   * Waits until the store dates new objects after those that the request covers. {@link #send}
-   * leaves that to its caller if the request has created a directory.
-   */
-  public CompletableFuture<RpcMessage<Response>> delayReturn(RpcMessage<Response> reply) {
+  /** Waits until the store dates new objects after those that the request covers. */
+  private CompletableFuture<RpcMessage<Response>> delayReturn(RpcMessage<Response> reply) {
     long seconds =
         Math.max(
             reply.message().getMutation().getReturnDelaySeconds(),
@@ -117,13 +109,13 @@ public final class RequestSender implements AutoCloseable {
     }
     var delay = new CompletableFuture<Void>();
     Runnable endDelay = () -> delay.complete(null);
-    origin.delayedReturns.add(endDelay);
+    delayedReturns.add(endDelay);
     if (isClosed()) {
       endDelay.run();
     } else {
       scheduler.schedule(Duration.ofSeconds(seconds), endDelay);
     }
-    return delay.thenRun(() -> origin.delayedReturns.remove(endDelay)).thenApply(unused -> reply);
+    return delay.thenRun(() -> delayedReturns.remove(endDelay)).thenApply(unused -> reply);
   }
 
   /** Returns the {@link Scheduler#nanoTime} at which an operation that starts now times out. */

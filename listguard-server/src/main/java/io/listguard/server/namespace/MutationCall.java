@@ -299,17 +299,16 @@ final class MutationCall {
 
   private CompletableFuture<MutationResponse> addCutoff(
       MutationResponse response, Transaction transaction, long timestamp) {
-    long removalSecond = transaction.getLatestRemovalSecond();
-    CompletableFuture<Boolean> removalWaits =
-        removalSecond == 0
-            ? CompletableFuture.completedFuture(false)
-            : new RemovalCutoffs(index).needsReturnDelay(steps, timestamp);
-    return removalWaits.thenApply(
-        waits ->
-            response.toBuilder()
-                .setCutoffEpochSecond(
-                    Math.max(waits ? removalSecond : 0, transaction.getLatestImportSecond()))
-                .build());
+    long cutoffSecond = transaction.getLatestRemovalSecond();
+    return cutoffSecond == 0
+        ? CompletableFuture.completedFuture(response)
+        : new RemovalCutoffs(index)
+            .needsReturnDelay(steps, timestamp)
+            .thenApply(
+                needed ->
+                    needed
+                        ? response.toBuilder().setCutoffEpochSecond(cutoffSecond).build()
+                        : response);
   }
 
   private Plan planRefusal(RequestException refusal, boolean optimistic) {

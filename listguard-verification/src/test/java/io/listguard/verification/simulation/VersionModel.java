@@ -42,8 +42,8 @@ final class VersionModel {
   /** An interval in which {@code directory} was certainly authoritative and never imported. */
   private record ClosedDirectory(String directory, long startNanos, long endNanos) {
     /**
-     * The creation does not wait for its cutoff, so a write within the window is concurrent with it.
-     * If the parent is closed too, the parent's own interval still hides that write.
+     * The creation does not wait for its cutoff, so a write within the window is concurrent with
+     * it. If the parent is closed too, the parent's own interval still hides that write.
      */
     boolean hidesWriteAt(long writeNanos) {
       return startNanos + WINDOW_NANOS < writeNanos;

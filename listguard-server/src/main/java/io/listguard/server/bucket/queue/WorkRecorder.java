@@ -90,7 +90,6 @@ public record WorkRecorder(
               .setOnlyEarlierWrites(true);
       ReconcilerKeys.locateImport(Table.IMPORT, task.getPrefix(), createToken())
           .put(transaction, task.build());
-      transaction.recordImportSecond(hidden.epochSecond());
     }
   }
 

@@ -60,7 +60,6 @@ public final class Transaction {
   private final Map<Integer, PartitionChanges> partitions = new TreeMap<>();
   private final Commit.Builder commit = Commit.newBuilder();
   private long latestRemovalSecond;
-  private long latestImportSecond;
 
   Transaction(Committer committer, LayoutCache layoutCache, boolean background) {
     this.committer = committer;
@@ -164,15 +163,6 @@ public final class Transaction {
 
   public void recordRemovalSecond(long epochSecond) {
     latestRemovalSecond = Math.max(latestRemovalSecond, epochSecond);
-  }
-
-  /** Returns the latest store date that an import queued by this transaction covers, or 0. */
-  public long getLatestImportSecond() {
-    return latestImportSecond;
-  }
-
-  public void recordImportSecond(long epochSecond) {
-    latestImportSecond = Math.max(latestImportSecond, epochSecond);
   }
 
   public void putTombstone(SlotKey slot, Removal removal) {
