@@ -1,8 +1,11 @@
 package io.listguard.server.reconciler;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -13,6 +16,7 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.s3api.S3Operation;
+import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.storage.RowBatch;
@@ -20,25 +24,61 @@ import io.listguard.server.testing.SimulatedGroup;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Prints counts per file for each phase of a file's life. run.sh adds the counting calls. */
 public final class ReconcilerCost {
-  /** The nightly mix of directory sizes. */
+  /** The number of jobs of each size. The default is the nightly mix. */
   private static final Map<Integer, Integer> JOB_COUNTS =
-      new TreeMap<>(Map.of(10, 100, 100, 90, 1000, 30, 10_000, 6, 100_000, 1));
+      Splitter.on(',')
+          .splitToStream(getVariable("JOBS", "10:100,100:90,1000:30,10000:6,100000:1"))
+          .map(pair -> pair.split(":"))
+          .collect(
+              Collectors.toMap(
+                  pair -> Integer.valueOf(pair[0]),
+                  pair -> Integer.valueOf(pair[1]),
+                  Integer::sum,
+                  TreeMap::new));
+
+  /** A job of at least this size is deleted file by file, and then as an empty directory. */
+  private static final int MIN_SINGLE_DELETE_SIZE =
+      Integer.parseInt(getVariable("MIN_SINGLE_DELETE_SIZE", "100000"));
+
+  /** If not 0, the files of a job are deleted in random order, at this interval. */
+  private static final Duration DELETE_INTERVAL =
+      Duration.ofMillis(Long.parseLong(getVariable("DELETE_INTERVAL_MILLIS", "0")));
 
   private static final boolean COUNTS_TABLES = System.getenv("COUNT_TABLES") != null;
-  private static final int FILE_COUNT = 200_000;
-  private static final String ETAG = Hashing.md5().hashBytes(new byte[1]).toString();
+  private static final int FILE_COUNT =
+      JOB_COUNTS.entrySet().stream().mapToInt(jobs -> jobs.getKey() * jobs.getValue()).sum();
+  private static final Map<String, long[]> WRITES_AND_BYTES = new TreeMap<>();
   private static final Map<String, Long> COUNTS = new TreeMap<>();
   private static final ReconcilerFixture FIXTURE =
       new ReconcilerFixture(1, 2048, Map.of(), store -> {});
+
+  private static String getVariable(String name, String defaultValue) {
+    return System.getenv().getOrDefault(name, defaultValue);
+  }
+
+  private static void countLogBytes(ByteString key, int valueByteCount) {
+    String name =
+        Stream.of(Table.values()).filter(table -> table.contains(key)).findAny().orElseThrow()
+            + (key.toStringUtf8().contains(StagingKeys.PREFIX) ? " staging" : "");
+    for (String row : List.of(name, "total")) {
+      long[] sums = WRITES_AND_BYTES.computeIfAbsent(row, unused -> new long[2]);
+      sums[0]++;
+      sums[1] += 1 + CodedOutputStream.computeBytesSizeNoTag(key) + valueByteCount;
+    }
+  }
 
   public static void countEvent(String name, long count) {
     COUNTS.merge(name, count, Long::sum);
@@ -57,8 +97,10 @@ public final class ReconcilerCost {
   private static void countWrite(RowBatch.Write write) {
     if (write instanceof RowBatch.Put put) {
       countAccess("row writes", put.key());
+      countLogBytes(put.key(), CodedOutputStream.computeBytesSizeNoTag(put.value()));
     } else if (write instanceof RowBatch.Delete delete) {
       countAccess("row writes", delete.key());
+      countLogBytes(delete.key(), 0);
     } else {
       countEvent("range deletes", 1);
     }
@@ -82,7 +124,7 @@ public final class ReconcilerCost {
     JOB_COUNTS.forEach(
         (size, count) -> IntStream.range(0, count).forEach(i -> jobs.put(size + "-" + i, size)));
     List.of("/a", "/a/b", "/a/b/c", "/a/b/c/_temporary").forEach(FIXTURE::createDirectory);
-    Runnable reconcile = () -> FIXTURE.world.runFor(Duration.ofMinutes(8));
+    Runnable reconcile = () -> FIXTURE.world.runFor(Duration.ofMinutes(10));
     reconcile.run();
     measurePhase("idle", reconcile);
     measurePhase(
@@ -96,13 +138,20 @@ public final class ReconcilerCost {
         () ->
             jobs.forEach(
                 (name, size) -> {
-                  if (size == 100_000) {
+                  if (size >= MIN_SINGLE_DELETE_SIZE) {
                     changeFiles("/a/b/c/" + name, size, false);
-                  } else {
-                    FIXTURE.deletePath("/a/b/c/" + name);
                   }
+                  FIXTURE.deletePath("/a/b/c/" + name);
                 }));
     measurePhase("prune", reconcile);
+    WRITES_AND_BYTES.forEach(
+        (name, sums) -> {
+          if (sums[1] >= FILE_COUNT / 2) {
+            System.out.printf(
+                "%-26s %7.3f writes %7.1f B%n",
+                name, 1.0 * sums[0] / FILE_COUNT, 1.0 * sums[1] / FILE_COUNT);
+          }
+        });
   }
 
   private static void measurePhase(String name, Runnable phase) {
@@ -131,8 +180,15 @@ public final class ReconcilerCost {
     ObjectStore store = FIXTURE.bucket.connect(FIXTURE.world);
     UploadLease lease = FIXTURE.requestLease(0);
     var parent = FIXTURE.awaitCall(node -> node.namespace().resolve(NamespacePath.parse(path)));
-    for (List<Integer> numbers :
-        Lists.partition(IntStream.range(0, fileCount).boxed().toList(), 200)) {
+    List<Integer> allNumbers = new ArrayList<>(IntStream.range(0, fileCount).boxed().toList());
+    boolean scattered = !create && !DELETE_INTERVAL.isZero();
+    if (scattered) {
+      Collections.shuffle(allNumbers, new Random(1));
+    }
+    for (List<Integer> numbers : Lists.partition(allNumbers, scattered ? 1 : 200)) {
+      if (scattered) {
+        FIXTURE.world.runFor(DELETE_INTERVAL);
+      }
       long timestamp = FIXTURE.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
       FIXTURE.world.await(
           Futures.runAll(
@@ -152,8 +208,13 @@ public final class ReconcilerCost {
                       lease.getKeyPrefix()
                           + StagingKeySuffix.createSuffix(FIXTURE.world.getRandom(), boundPath)
                           + StagingKeySuffix.formatDirectoryId(parent.getDirectoryId());
-                  store.putObject(key, ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null);
-                  var file = FileEntry.newBuilder().setObjectKey(key).setLength(1).setEtag(ETAG);
+                  byte[] content = Longs.toByteArray(FIXTURE.world.getRandom().nextLong());
+                  store.putObject(key, ByteBuffer.wrap(content), ObjectMetadata.EMPTY, null);
+                  var file =
+                      FileEntry.newBuilder()
+                          .setObjectKey(key)
+                          .setLength(content.length)
+                          .setEtag(Hashing.md5().hashBytes(content).toString());
                   request.getCreateFileBuilder().setTarget(target).setFile(file);
                 } else {
                   request.getDeleteBuilder().setTarget(target);

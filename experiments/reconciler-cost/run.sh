@@ -2,6 +2,8 @@
 # Counts the index's work over the life of 200,000 files (journal/072), on the simulated cluster of
 # the reconciler's tests with 18 partitions and 90 s of lag.
 # Usage: run.sh CLASS_DIRECTORY, which is the output of "bin/simulate --build" of this checkout.
+# It ends with the row writes and log bytes per file of each table. ReconcilerCost.java describes the
+# variables JOBS, MIN_SINGLE_DELETE_SIZE and DELETE_INTERVAL_MILLIS, which change the load.
 # With COUNT_TABLES=1 it also counts by table, which inflates the CPU time.
 set -euo pipefail
 

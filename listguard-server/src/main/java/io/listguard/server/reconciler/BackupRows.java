@@ -20,13 +20,13 @@ import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.Marker;
-import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.ReleaseRows;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
@@ -227,9 +227,12 @@ public final class BackupRows {
     for (int byteCount = 0; rowCount < rows.size() && byteCount < MAX_PAGE_BYTES; rowCount++) {
       StoredRow row = rows.get(rowCount);
       if (!isCoveredByEarlierScan(request, row)) {
-        addRow(contents, row);
+        RowPage.Builder added = RowPage.newBuilder();
+        addRow(added, row);
+        RowPage expanded = added.build();
+        contents.mergeFrom(expanded);
+        byteCount += expanded.getSerializedSize();
       }
-      byteCount += row.address().key().size() + row.value().size();
     }
     var next = RowCursor.newBuilder().setTableIndex(cursor.getTableIndex());
     if (rowCount < rows.size() || rowCount == PAGE_SIZE) {
@@ -323,10 +326,8 @@ public final class BackupRows {
         page.addFallbackCopies(row.value());
       }
     } else if (Table.RELEASED_OBJECT.contains(rowKey)) {
-      String prefix = ReconcilerKeys.getParentPrefix(ReconcilerKeys.getObjectKey(row));
-      row.parse(ReleasedObject.parser())
-          .getVersionsMap()
-          .forEach((name, versions) -> addVersions(page, prefix + name, versions));
+      ReleaseRows.parseReleases(row)
+          .forEach((key, release) -> addVersions(page, key, release.versions()));
     } else if (Table.CLAIM.contains(rowKey)) {
       ClaimRows.parseClaims(row)
           .forEach(

@@ -78,12 +78,15 @@ public enum WorkQueue {
             Stream.concat(Stream.of(first), first.getSiblingsMap().values().stream());
         yield new State(
             first.getDueTimestamp(),
-            1 + first.getSiblingsCount(),
+            1 + first.getSiblingsCount() + first.getCompressedSiblingCount(),
             removeEmpty(claims.map(Claim::getProblem)));
       }
       case RELEASED_OBJECTS -> {
         ReleasedObject first = row.parse(ReleasedObject.parser());
-        yield new State(first.getDueTimestamp(), 1 + first.getSiblingEtagsCount(), List.of());
+        yield new State(
+            first.getDueTimestamp(),
+            1 + first.getSiblingEtagsCount() + first.getCompressedSiblingCount(),
+            List.of());
       }
       case UPLOAD_LEASES -> new State(row.parse(Lease.parser()).getExpiryTimestamp());
     };

@@ -2,6 +2,7 @@ package io.listguard.server.bucket.queue;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
@@ -12,11 +13,11 @@ import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.ImportTask;
-import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.ReleaseRows;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StagingKeys;
@@ -412,51 +413,39 @@ public record WorkRecorder(
       int partition,
       Map<String, String> etags,
       Map<String, ReleasedVersions> versions) {
-    Map.Entry<String, String> first = etags.entrySet().iterator().next();
-    var released =
-        ReleasedObject.newBuilder()
-            .setDueTimestamp(
-                getDueTimestamp(
-                    versions.containsKey(first.getKey())
-                        ? config.getNaturalDeleteDelay()
-                        : config.deleteGrace()))
-            .setEtag(first.getValue());
-    Iterables.skip(etags.entrySet(), 1)
-        .forEach(sibling -> released.putSiblingEtags(sibling.getKey(), sibling.getValue()));
-    for (String key : etags.keySet()) {
-      ReleasedVersions ofKey = versions.get(key);
-      if (ofKey != null) {
-        released.putVersions(ReconcilerKeys.getLastName(key), ofKey);
-      }
-    }
-    rowKeys.locateRelease(partition, first.getKey()).put(transaction, released.build());
+    String firstKey = etags.keySet().iterator().next();
+    long dueTimestamp =
+        getDueTimestamp(
+            versions.containsKey(firstKey) ? config.getNaturalDeleteDelay() : config.deleteGrace());
+    rowKeys
+        .locateRelease(partition, firstKey)
+        .put(transaction, ReleaseRows.createValue(dueTimestamp, etags, versions));
   }
 
   /** Returns the {@code etags} that {@link #releaseObjects} wrote in {@code row}. */
   public static Map<String, String> parseReleasedEtags(StoredRow row) {
-    ReleasedObject released = row.parse(ReleasedObject.parser());
-    Map<String, String> etags = new LinkedHashMap<>();
-    etags.put(ReconcilerKeys.getObjectKey(row), released.getEtag());
-    etags.putAll(released.getSiblingEtagsMap());
-    return etags;
+    return Maps.transformValues(ReleaseRows.parseReleases(row), ReleaseRows.Release::etag);
   }
 
   /** Returns a new claim for each key that {@link #releaseObjects} wrote in {@code row}. */
   public Map<String, Claim> createDeleteClaims(StoredRow row) {
-    ReleasedObject released = row.parse(ReleasedObject.parser());
+    return createDeleteClaims(row, createToken());
+  }
+
+  /**
+   * The claims get consecutive ids from {@code firstId}, which take less space than random ones.
+   */
+  public static Map<String, Claim> createDeleteClaims(StoredRow row, long firstId) {
     Map<String, Claim> claims = new LinkedHashMap<>();
-    parseReleasedEtags(row)
+    ReleaseRows.parseReleases(row)
         .forEach(
-            (key, etag) ->
+            (key, release) ->
                 claims.put(
                     key,
                     Claim.newBuilder()
-                        .setId(createToken())
-                        .setEtag(etag)
-                        .setVersions(
-                            released.getVersionsOrDefault(
-                                ReconcilerKeys.getLastName(key),
-                                ReleasedVersions.getDefaultInstance()))
+                        .setId(firstId + claims.size())
+                        .setEtag(release.etag())
+                        .setVersions(release.versions())
                         .build()));
     return claims;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.index.format.Compression;
 import io.listguard.server.index.format.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,8 +19,14 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The encoding of claims. Claims on sibling keys that are made together share one row and one
  * deadline. The row is stored under the lowest key, and is only ever replaced as a whole.
+ *
+ * <p>The first claim, the number of siblings and those with a problem stay uncompressed, because
+ * every scan of the queue reads them.
  */
 public final class ClaimRows {
+  /** The frame of fewer siblings would be about as large as their messages. */
+  private static final int MIN_COMPRESSED_SIBLING_COUNT = 2;
+
   private ClaimRows() {}
 
   /** Returns the row for {@code claims}, whose keys have the same parent prefix. */
@@ -27,12 +34,20 @@ public final class ClaimRows {
     String firstKey = Collections.min(claims.keySet(), Rows::compareText);
     int prefixLength = ReconcilerKeys.getParentPrefix(firstKey).length();
     Claim.Builder first = requireNonNull(claims.get(firstKey)).toBuilder();
+    Claim.Builder compressed = Claim.newBuilder();
     claims.forEach(
         (key, claim) -> {
           if (!key.equals(firstKey)) {
-            first.putSiblings(key.substring(prefixLength), claim);
+            boolean compresses =
+                claims.size() > MIN_COMPRESSED_SIBLING_COUNT && claim.getProblem().isEmpty();
+            (compresses ? compressed : first).putSiblings(key.substring(prefixLength), claim);
           }
         });
+    if (compressed.getSiblingsCount() > 0) {
+      first
+          .setCompressedSiblingCount(compressed.getSiblingsCount())
+          .setCompressedSiblings(Compression.compressMessage(compressed.build()));
+    }
     return new StoredRow(rowKeys.locateClaim(firstKey), first.build().toByteString());
   }
 
@@ -42,8 +57,17 @@ public final class ClaimRows {
     String firstKey = ReconcilerKeys.getObjectKey(row);
     String prefix = ReconcilerKeys.getParentPrefix(firstKey);
     Map<String, Claim> claims = new LinkedHashMap<>();
-    claims.put(firstKey, first.toBuilder().clearSiblings().build());
-    first.getSiblingsMap().forEach((name, claim) -> claims.put(prefix + name, claim));
+    claims.put(
+        firstKey,
+        first.toBuilder()
+            .clearSiblings()
+            .clearCompressedSiblings()
+            .clearCompressedSiblingCount()
+            .build());
+    for (Claim part :
+        List.of(first, Compression.parseFrame(Claim.parser(), first.getCompressedSiblings()))) {
+      part.getSiblingsMap().forEach((name, claim) -> claims.put(prefix + name, claim));
+    }
     return claims;
   }
 

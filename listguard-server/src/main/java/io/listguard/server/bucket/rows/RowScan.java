@@ -19,7 +19,10 @@ import java.util.function.Function;
 /** Merges one key range of several partitions into sorted pages, and reads each row once. */
 final class RowScan {
   private static final int PAGE_ROW_COUNT = 4096;
-  private static final int PAGE_BYTE_COUNT = 2 << 20;
+
+  /** About 16,000 claims or releases, which their rows store compressed. */
+  private static final int PAGE_BYTE_COUNT = 512 << 10;
+
   private static final int MIN_QUERY_ROW_COUNT = 256;
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();

@@ -16,14 +16,12 @@ import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.KeyBuilder;
-import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.Table;
-import io.listguard.server.index.format.UpdatePacker;
 import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
-import io.listguard.server.index.proto.Prepare;
 import io.listguard.server.index.proto.ReadIndex;
 import io.listguard.server.index.proto.ReadIndexRequest;
 import io.listguard.server.index.proto.Reserve;
@@ -88,9 +86,7 @@ public final class PartitionLeader {
             preparedKeys.build(),
             preparedKeys.buildPrefixEnd(),
             row -> {
-              locks.lock(
-                  UpdatePacker.unpackPrepare(Rows.parse(Prepare.parser(), row.value())),
-                  scheduler.nanoTime());
+              locks.lock(PreparedRows.parseValue(row.value()), scheduler.nanoTime());
               return true;
             });
   }

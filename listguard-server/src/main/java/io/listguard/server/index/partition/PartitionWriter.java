@@ -13,6 +13,7 @@ import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.common.Waiter;
 import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.TimestampSource;
+import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.format.UpdatePacker;
@@ -144,7 +145,8 @@ final class PartitionWriter {
   }
 
   CompletableFuture<PeerResponse> prepare(Prepare packed, boolean background) {
-    return submitPrepare(UpdatePacker.unpackPrepare(packed), packed, background);
+    return submitPrepare(
+        UpdatePacker.unpackPrepare(packed), PreparedRows.createValue(packed), background);
   }
 
   private synchronized CompletableFuture<PeerResponse> submitPrepare(

@@ -71,9 +71,9 @@ public record ClaimResolver(
   /** Hands the released natural keys of {@code rows} over to delete claims. */
   public CompletableFuture<Void> claimReleased(List<StoredRow> rows) {
     List<SettledClaim> settled = new ArrayList<>();
+    long firstId = recorder.createToken();
     for (StoredRow row : rows) {
-      recorder
-          .createDeleteClaims(row)
+      WorkRecorder.createDeleteClaims(row, firstId + settled.size())
           .forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
     }
     return findImportedDirectories(settled)

@@ -1,0 +1,70 @@
+package io.listguard.server.bucket.rows;
+
+import com.google.common.collect.Iterables;
+import io.listguard.server.bucket.proto.ReleasedObject;
+import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.index.format.Compression;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The encoding of releases. Sibling objects that are released together share the row of the first.
+ * Its due timestamp and the number of siblings stay uncompressed, because every scan of the queue
+ * reads them.
+ */
+public final class ReleaseRows {
+  /** The frame of fewer siblings would be about as large as their maps. */
+  private static final int MIN_COMPRESSED_SIBLING_COUNT = 2;
+
+  /** {@code versions} is the default instance for a staging key. */
+  public record Release(String etag, ReleasedVersions versions) {}
+
+  private ReleaseRows() {}
+
+  /**
+   * Returns the value for the row of the first key in {@code etags}.
+   *
+   * @param versions by object key; may have further keys
+   */
+  public static ReleasedObject createValue(
+      long dueTimestamp, Map<String, String> etags, Map<String, ReleasedVersions> versions) {
+    var maps = ReleasedObject.newBuilder();
+    Iterables.skip(etags.entrySet(), 1)
+        .forEach(sibling -> maps.putSiblingEtags(sibling.getKey(), sibling.getValue()));
+    for (String key : etags.keySet()) {
+      ReleasedVersions ofKey = versions.get(key);
+      if (ofKey != null) {
+        maps.putVersions(ReconcilerKeys.getLastName(key), ofKey);
+      }
+    }
+    ReleasedObject.Builder value =
+        maps.getSiblingEtagsCount() < MIN_COMPRESSED_SIBLING_COUNT
+            ? maps
+            : ReleasedObject.newBuilder()
+                .setCompressedSiblingCount(maps.getSiblingEtagsCount())
+                .setCompressedMaps(Compression.compressMessage(maps.build()));
+    return value.setDueTimestamp(dueTimestamp).setEtag(etags.values().iterator().next()).build();
+  }
+
+  /** Returns the releases of {@code row} by object key. */
+  public static Map<String, Release> parseReleases(StoredRow row) {
+    ReleasedObject first = row.parse(ReleasedObject.parser());
+    ReleasedObject maps =
+        first.getCompressedMaps().isEmpty()
+            ? first
+            : Compression.parseFrame(ReleasedObject.parser(), first.getCompressedMaps());
+    Map<String, Release> releases = new LinkedHashMap<>();
+    String firstKey = ReconcilerKeys.getObjectKey(row);
+    releases.put(firstKey, createRelease(maps, firstKey, first.getEtag()));
+    maps.getSiblingEtagsMap()
+        .forEach((key, etag) -> releases.put(key, createRelease(maps, key, etag)));
+    return releases;
+  }
+
+  private static Release createRelease(ReleasedObject maps, String key, String etag) {
+    return new Release(
+        etag,
+        maps.getVersionsOrDefault(
+            ReconcilerKeys.getLastName(key), ReleasedVersions.getDefaultInstance()));
+  }
+}
