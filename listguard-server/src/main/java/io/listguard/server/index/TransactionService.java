@@ -63,6 +63,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   private final TimestampSource timestamps;
   private final PartitionClient partitionClient;
   private final DirectorySplitter splitter;
+  private final Committer committer;
   private final Index index;
   private final AtomicReference<@Nullable Sequencer> sequencer = new AtomicReference<>();
   private final Map<Integer, PartitionLeader> partitionLeaders = new ConcurrentHashMap<>();
@@ -106,7 +107,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes);
     partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
     var layouts = new LayoutCache(config.partitionCount());
-    var committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
+    committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index =
         new Index(
             config,
@@ -180,7 +181,14 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               .build();
       var leader =
           new PartitionLeader(
-              leadership, term, scheduler, sequencerClient, timestamps, splitter, batchPacer);
+              leadership,
+              term,
+              scheduler,
+              sequencerClient,
+              timestamps,
+              splitter,
+              batchPacer,
+              committer::planOperation);
       partitionLeaders.put(partition, leader);
       Periodic.ignoreResult(end.thenRun(() -> partitionLeaders.remove(partition, leader)));
       leader.start();
@@ -237,7 +245,8 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
       PartitionRequest body = request.getPartition();
       PartitionLeader leader = partitionLeaders.get(body.getPartition());
       if (leader != null) {
-        if ((body.hasWrite() || body.hasPrepare()) && !body.getBackground()) {
+        if ((body.hasWrite() || body.hasOperation() || body.hasPrepare())
+            && !body.getBackground()) {
           writeCounts.incrementAndGet(body.getPartition());
         }
         return leader.handle(body);

@@ -1,6 +1,5 @@
 package io.listguard.server.namespace;
 
-import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
@@ -19,7 +18,6 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
-import io.listguard.server.index.format.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first attempt plans at the node's latest timestamp, which may be stale; its conditions are
  * checked when it commits. A failure has no conditions, so it is logged only if it was found at a
- * timestamp taken after the request arrived.
+ * timestamp taken after the request arrived. A create or delete of one file is first sent to {@link
+ * LeaderPlanner} instead, which saves the read of its slot.
  *
  * <p>A large batch reserves its names before each attempt. Of its copies on several nodes, only the
  * oldest plans, and the others poll until its result is logged or its reservation ends. A small
@@ -61,13 +60,14 @@ final class MutationCall {
   private final NamespaceService namespace;
   private final NamespaceListener listener;
   private final Index index;
+  private final MutationRequest request;
   private final RequestId requestId;
   private final MutationPlanner.Caller caller;
   private final @Nullable MutationGuard guard;
   private final List<MutationStep> steps;
   private final List<MutationInputs.Operand> operands = new ArrayList<>();
   private final SlotKey firstSlot;
-  private final ByteString resultKey;
+
   private final long startNanos;
   private final Duration conflictTimeout;
   private final boolean isLargeBatch;
@@ -89,6 +89,7 @@ final class MutationCall {
     this.namespace = namespace;
     this.listener = listener;
     this.index = namespace.getIndex();
+    this.request = request;
     this.requestId = request.getRequestId();
     this.caller = caller;
     this.guard = request.hasGuard() ? request.getGuard() : null;
@@ -101,13 +102,6 @@ final class MutationCall {
         new SlotKey(operands.get(0).handle().getDirectoryId(), operands.get(0).path().getName());
     isLargeBatch = steps.size() > 1 && index.needsReservation(operands.size());
     needsReservation = isLargeBatch;
-    resultKey =
-        Table.REQUEST
-            .newKey()
-            .add(requestId.getTimestamp())
-            .add(requestId.getRandomHigh())
-            .add(requestId.getRandomLow())
-            .build();
     startNanos = scheduler.nanoTime();
   }
 
@@ -126,7 +120,7 @@ final class MutationCall {
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
                 .thenCompose(this::attemptUnlessLogged)
-            : caughtUp.thenCompose(timestamp -> runAttempt(timestamp, /* optimistic= */ true));
+            : caughtUp.thenCompose(this::runOptimisticAttempt);
     CompletableFuture<Response> logged =
         retryConflicts(firstAttempt).whenComplete((result, failure) -> releaseReservation());
     return logged.thenApply(
@@ -210,7 +204,7 @@ final class MutationCall {
   private CompletableFuture<Response> readResultOrRun(
       int partition, long timestamp, Supplier<CompletableFuture<Response>> action) {
     return index
-        .getRow(partition, resultKey, timestamp)
+        .getRow(partition, ResultLog.getKey(requestId), timestamp)
         .thenCompose(
             logged ->
                 logged.isPresent()
@@ -271,6 +265,36 @@ final class MutationCall {
     }
   }
 
+  private CompletableFuture<Response> runOptimisticAttempt(long timestamp) {
+    if (!OperationSender.isOperation(request, caller)) {
+      return runAttempt(timestamp, /* optimistic= */ true);
+    }
+    var sender = new OperationSender(index, namespace.getPaths(), listener);
+    return Futures.recover(
+            Futures.call(
+                () ->
+                    sender.prepareOperation(
+                        request, operands.get(0), caller.principal(), timestamp)),
+            RequestException.class,
+            refusal -> {
+              checkConclusive(refusal, /* optimistic= */ true);
+              throw refusal;
+            })
+        .thenCompose(
+            routed ->
+                routed.isPresent()
+                    ? applyOperation(routed.get())
+                    : runAttempt(timestamp, /* optimistic= */ true));
+  }
+
+  private CompletableFuture<Response> applyOperation(OperationSender.Routed routed) {
+    planAttempted = true;
+    commitAttempted = true;
+    return index
+        .applyOperation(routed.partition(), routed.operation())
+        .thenApply(response -> Response.newBuilder().setMutation(response).build());
+  }
+
   private CompletableFuture<Response> runAttempt(long timestamp, boolean optimistic) {
     planAttempted = true;
     Transaction transaction = index.beginTransaction();
@@ -311,11 +335,15 @@ final class MutationCall {
                         : response);
   }
 
-  private Plan planRefusal(RequestException refusal, boolean optimistic) {
+  private static void checkConclusive(RequestException refusal, boolean optimistic) {
     if (refusal.getCode() == ErrorCode.SNAPSHOT_EXPIRED
         || (optimistic && isResult(refusal.getCode()))) {
       throw new ConflictException("The mutation was planned at a stale timestamp");
     }
+  }
+
+  private Plan planRefusal(RequestException refusal, boolean optimistic) {
+    checkConclusive(refusal, optimistic);
     if (!isResult(refusal.getCode())) {
       throw refusal;
     }
@@ -360,10 +388,7 @@ final class MutationCall {
 
   private CompletableFuture<Response> commitWithResult(Transaction transaction, Response result) {
     commitAttempted = true;
-    int partition = transaction.getPartition(firstSlot);
-    transaction.requireLayout(firstSlot);
-    transaction.requireRow(partition, resultKey, null);
-    transaction.putRow(partition, resultKey, result.toByteString());
+    ResultLog.logResult(transaction, firstSlot, requestId, result);
     if (reservation != null) {
       transaction.useReservation(reservation);
     }

@@ -157,7 +157,7 @@ final class MutationInputs {
                 .thenApply(unused -> groups.hasNext()));
   }
 
-  private static IndexedDirectory checkHandles(Location location, List<Operand> operands) {
+  static IndexedDirectory checkHandles(Location location, List<Operand> operands) {
     if (location instanceof Location.Directory found) {
       IndexedDirectory parent = found.directory();
       boolean current = true;

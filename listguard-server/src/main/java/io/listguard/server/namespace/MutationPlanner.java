@@ -158,30 +158,18 @@ final class MutationPlanner {
 
   private CompletableFuture<MutationResponse> createFile(
       Position position, CreateFile request, String principal) {
-    Entry existing = inputs.getEntry(position);
-    if (existing == null) {
-      if (request.hasExpectedEtag()) {
-        throw NamespaceErrors.create(ErrorCode.NOT_FOUND, position.toPath());
-      }
-    } else if (existing.hasDirectory()) {
-      throw NamespaceErrors.create(ErrorCode.IS_A_DIRECTORY, position.toPath());
-    } else if (request.hasExpectedEtag()
-        && !request.getExpectedEtag().equals(existing.getFile().getEtag())) {
-      throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
-    } else if (!request.hasExpectedEtag() && !request.getOverwrite()) {
-      throw NamespaceErrors.create(ErrorCode.ALREADY_EXISTS, position.toPath());
-    } else {
-      remove(position, existing, /* recursive= */ false, /* replaced= */ true);
+    FilePlanner.CreationPlan plan =
+        FilePlanner.planCreation(
+            position, inputs.getEntry(position), request, timeMillis, listener.estimateStoreTime());
+    if (plan.overwrite() != null) {
+      applyRemoval(plan.overwrite());
     }
     return listener
         .checkUpload(transaction, position, request.getFile(), principal, timestamp)
         .thenApply(
             unused -> {
-              add(position, Entry.newBuilder().setFile(request.getFile()));
-              return MutationResponse.newBuilder()
-                  .setModificationTimeMillis(timeMillis)
-                  .setOverwritten(existing != null)
-                  .build();
+              applyCreation(plan.creation());
+              return plan.toResponse();
             });
   }
 
@@ -237,10 +225,15 @@ final class MutationPlanner {
   }
 
   private void add(Position position, Entry.Builder builder) {
-    Entry entry = builder.setModificationTimeMillis(timeMillis).build();
-    inputs.setEntry(position, entry);
-    listener.recordChange(transaction, new NamespaceChange.Created(position, entry));
-    recordHiddenPrefix(position, entry);
+    applyCreation(
+        new NamespaceChange.Created(
+            position, builder.setModificationTimeMillis(timeMillis).build()));
+  }
+
+  private void applyCreation(NamespaceChange.Created created) {
+    inputs.setEntry(created.position(), created.entry());
+    listener.recordChange(transaction, created);
+    recordHiddenPrefix(created.position(), created.entry());
   }
 
   private void recordHiddenPrefix(Position position, Entry entry) {
@@ -284,19 +277,22 @@ final class MutationPlanner {
 
   private void delete(Position position, Delete request) {
     Entry entry = getExisting(position);
+    if (entry.hasFile()) {
+      applyRemoval(
+          FilePlanner.planDeletion(position, entry, request, listener.estimateStoreTime()));
+      return;
+    }
     if (request.getExpectedDirectoryId() != 0
         && request.getExpectedDirectoryId() != entry.getDirectory().getDirectoryId()) {
       throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
     }
     if (request.getMarkerPolicy() == Delete.MarkerPolicy.ANY_MARKER
-        && entry.hasDirectory()
         && !inputs.isEmpty(entry.getDirectory())) {
       setMarkerState(position, entry, MarkerState.MARKER_DELETED);
       return;
     }
     checkRemovable(position, entry, request.getExpectedKind(), request.getRecursive());
-    if (request.hasExpectedEtag()
-        && !(entry.hasFile() && entry.getFile().getEtag().equals(request.getExpectedEtag()))) {
+    if (request.hasExpectedEtag()) {
       throw NamespaceErrors.create(ErrorCode.PRECONDITION_FAILED, position.toPath());
     }
     remove(position, entry, request.getRecursive(), /* replaced= */ false);
@@ -424,17 +420,21 @@ final class MutationPlanner {
   }
 
   private void remove(Position position, Entry entry, boolean recursive, boolean replaced) {
-    Removal.Kind directoryKind =
-        recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
-    Removal removal =
-        listener.estimateStoreTime().toRemoval(entry.hasFile() ? Removal.Kind.FILE : directoryKind);
-    inputs.setTombstone(position, removal);
-    if (entry.hasDirectory()) {
-      PathResolver.deleteLink(transaction, recordMove(entry));
-      removedDirectories.add(position.toPath());
+    StoreTime storeTime = listener.estimateStoreTime();
+    if (entry.hasFile()) {
+      applyRemoval(FilePlanner.planRemoval(position, entry, storeTime, replaced));
+      return;
     }
-    listener.recordChange(
-        transaction, new NamespaceChange.Removed(position, entry, removal, replaced));
+    Removal.Kind kind =
+        recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
+    PathResolver.deleteLink(transaction, recordMove(entry));
+    removedDirectories.add(position.toPath());
+    applyRemoval(new NamespaceChange.Removed(position, entry, storeTime.toRemoval(kind), replaced));
+  }
+
+  private void applyRemoval(NamespaceChange.Removed removed) {
+    inputs.setTombstone(removed.position(), removed.removal());
+    listener.recordChange(transaction, removed);
   }
 
   private long recordMove(Entry entry) {

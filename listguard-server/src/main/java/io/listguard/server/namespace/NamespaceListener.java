@@ -4,9 +4,12 @@ import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,6 +20,11 @@ public interface NamespaceListener extends StoreRecords {
   /** Returns the present by the store's clock, without a request. */
   StoreTime estimateStoreTime();
 
+  /** Returns whether {@link #estimateStoreTime} is precise enough to date a removal. */
+  default boolean hasPreciseStoreTime() {
+    return true;
+  }
+
   /**
    * Makes {@code transaction} conditional on {@code principal} being allowed to commit the staging
    * object of {@code file}. Fails with {@code LEASE_EXPIRED} or {@code PERMISSION_DENIED}.
@@ -25,6 +33,19 @@ public interface NamespaceListener extends StoreRecords {
    */
   CompletableFuture<Void> checkUpload(
       Transaction transaction, Position position, FileEntry file, String principal, long timestamp);
+
+  /**
+   * Makes the reads of {@link #checkUpload} for a staging key that is bound to the slot {@code
+   * name}, and fails as it does. Returns the id of the key's lease, which the commit must require
+   * to be unmoved since {@code timestamp}, or nothing for any other key.
+   */
+  default CompletableFuture<Optional<Long>> checkBoundUpload(
+      Layout layout, String name, String objectKey, String principal, long timestamp) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Makes the writes of {@link #checkUpload} for a key that passed {@link #checkBoundUpload}. */
+  default void recordBoundUpload(Transaction transaction, SlotKey slot, String objectKey) {}
 
   void recordChange(Transaction transaction, NamespaceChange change);
 

@@ -53,6 +53,7 @@ public final class NamespaceService {
     this.storeView = new StoreView(store, index, listener, StoreRecords.NO_CUTOFF);
     this.overlay = new Overlay(index, paths, storeView, listener);
     this.protectedPaths = new ProtectedPaths(index, this);
+    index.setOperationPlanner(new LeaderPlanner(scheduler, index, listener));
   }
 
   public CompletableFuture<Entry> lookUp(NamespacePath path) {

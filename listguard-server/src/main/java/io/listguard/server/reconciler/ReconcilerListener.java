@@ -23,6 +23,8 @@ import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.importer.RenamedImports;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceChange;
@@ -38,6 +40,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,22 @@ public final class ReconcilerListener implements NamespaceListener {
       String principal,
       long timestamp) {
     return leases.checkUpload(transaction, position, file.getObjectKey(), principal, timestamp);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> checkBoundUpload(
+      Layout layout, String name, String objectKey, String principal, long timestamp) {
+    return leases.checkBoundUpload(layout, name, objectKey, principal, timestamp);
+  }
+
+  @Override
+  public void recordBoundUpload(Transaction transaction, SlotKey slot, String objectKey) {
+    LeaseService.recordBoundUpload(transaction, slot, objectKey);
+  }
+
+  @Override
+  public boolean hasPreciseStoreTime() {
+    return clock.isPrecise();
   }
 
   @Override

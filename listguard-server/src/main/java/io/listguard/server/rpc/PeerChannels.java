@@ -133,7 +133,7 @@ public final class PeerChannels implements PeerTransport {
     if (request.getPartition().hasReadShard()) {
       return nanos / READ_BATCHES_PER_ROUND_TRIP;
     }
-    return request.getPartition().hasWrite() ? nanos : 0;
+    return request.getPartition().hasWrite() || request.getPartition().hasOperation() ? nanos : 0;
   }
 
   /** A small request from an event loop stays on it. Any other continues in the worker pool. */

@@ -18,6 +18,8 @@ import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.namespace.Position;
 import java.time.Duration;
@@ -140,6 +142,31 @@ public final class LeaseService {
                     transaction, position.toSlotKey(), objectKey, found.row(), found.lease()));
   }
 
+  /** See {@link NamespaceListener#checkBoundUpload}. */
+  public CompletableFuture<Optional<Long>> checkBoundUpload(
+      Layout layout, String name, String objectKey, String principal, long timestamp) {
+    OptionalLong leaseId = stagingKeys.parseLeaseId(objectKey);
+    if (leaseId.isEmpty()
+        || !StagingCommits.isBoundTo(objectKey, new SlotKey(layout.directoryId(), name))) {
+      return completedFuture(Optional.empty());
+    }
+    return findLease(leaseId.getAsLong(), timestamp)
+        .thenCompose(
+            found ->
+                commits.checkBoundKey(
+                    layout,
+                    name,
+                    objectKey,
+                    checkLease(found, leaseId.getAsLong(), principal).lease()))
+        .thenApply(unused -> Optional.of(leaseId.getAsLong()));
+  }
+
+  /** See {@link NamespaceListener#recordBoundUpload}. */
+  public static void recordBoundUpload(Transaction transaction, SlotKey slot, String objectKey) {
+    int partition = transaction.getPartition(slot);
+    StagingCommits.writeRow(transaction, objectKey, partition, List.of(partition));
+  }
+
   /**
    * Fails with {@code LEASE_EXPIRED} if the lease of a staging key for any path is revoked. With
    * {@code revoke}, it then revokes that lease, which has no other key.
@@ -181,16 +208,17 @@ public final class LeaseService {
     transaction.requireUnmoved(List.of(leaseId), timestamp);
     return reader
         .apply(leaseId, timestamp)
-        .thenApply(
-            found -> {
-              CachedLease cached = found.orElseThrow(() -> createExpiryError(leaseId));
-              if (!cached.lease().getPrincipal().equals(principal)) {
-                throw new RequestException(
-                    ErrorCode.PERMISSION_DENIED,
-                    "Upload lease " + leaseId + " belongs to another token");
-              }
-              return cached;
-            });
+        .thenApply(found -> checkLease(found, leaseId, principal));
+  }
+
+  private static CachedLease checkLease(
+      Optional<CachedLease> found, long leaseId, String principal) {
+    CachedLease cached = found.orElseThrow(() -> createExpiryError(leaseId));
+    if (!cached.lease().getPrincipal().equals(principal)) {
+      throw new RequestException(
+          ErrorCode.PERMISSION_DENIED, "Upload lease " + leaseId + " belongs to another token");
+    }
+    return cached;
   }
 
   /** Returns whether the lease, which was issued before {@code timestamp}, is revoked for good. */

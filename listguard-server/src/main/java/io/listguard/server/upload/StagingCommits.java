@@ -61,9 +61,7 @@ final class StagingCommits {
   CompletableFuture<Void> recordCommit(
       Transaction transaction, SlotKey slot, String objectKey, StoredRow leaseRow, Lease lease) {
     long leaseId = ReconcilerKeys.getId(leaseRow);
-    if (lease.getCommittedKeysList().contains(StagingKeySuffix.parseRandomPart(objectKey))) {
-      throw createKeyError(objectKey, "has already been committed");
-    }
+    requireUnlisted(objectKey, lease);
     int slotPartition = transaction.getPartition(slot);
     if (StagingKeySuffix.isForAnyPath(objectKey)) {
       listKey(transaction, objectKey, leaseRow, lease);
@@ -75,7 +73,7 @@ final class StagingCommits {
       return insertRow(
           transaction, objectKey, leasePartition, List.of(leasePartition, slotPartition));
     }
-    if (!binding.equals(new Binding(slot.directoryId(), NamespacePath.hashName(slot.name())))) {
+    if (!isBoundTo(objectKey, slot)) {
       int boundPartition =
           transaction.getLayout(binding.directoryId()).getPartitionOfHash(binding.nameHash());
       transaction.requireLayout(boundPartition, binding.directoryId());
@@ -86,15 +84,40 @@ final class StagingCommits {
           boundPartition,
           IntStream.range(0, index.getPartitionCount()).boxed().toList());
     }
-    // A split leaves the rows of earlier commits in shard 0, which gets no more for this name.
-    Layout layout = transaction.getLayout(slot.directoryId());
-    boolean mayPrecedeSplit =
-        lease.getIssueTimestamp() < layout.epoch() && slotPartition != layout.getShardPartition(0);
     return CompletableFuture.allOf(
-        insertRow(transaction, objectKey, slotPartition, List.of(slotPartition)),
-        mayPrecedeSplit
-            ? requireNoRow(objectKey, List.of(layout.getShardPartition(0)))
-            : completedFuture(null));
+        checkBoundKey(transaction.getLayout(slot.directoryId()), slot.name(), objectKey, lease),
+        insertRow(transaction, objectKey, slotPartition, List.of(slotPartition)));
+  }
+
+  static boolean isBoundTo(String objectKey, SlotKey slot) {
+    return StagingKeySuffix.parseBinding(objectKey)
+        .equals(Optional.of(new Binding(slot.directoryId(), NamespacePath.hashName(slot.name()))));
+  }
+
+  /** Fails if a commit of a key that is bound to {@code name} has a record outside its shard. */
+  CompletableFuture<Void> checkBoundKey(Layout layout, String name, String objectKey, Lease lease) {
+    requireUnlisted(objectKey, lease);
+    // A split leaves the rows of earlier commits in shard 0, which gets no more for this name.
+    boolean mayPrecedeSplit =
+        lease.getIssueTimestamp() < layout.epoch()
+            && layout.getPartition(name) != layout.getShardPartition(0);
+    return mayPrecedeSplit
+        ? index
+            .hasRowFromBeforeSplit(layout, ReconcilerKeys.getOwnedKey(objectKey))
+            .thenAccept(hasRow -> requireUncommitted(objectKey, hasRow))
+        : completedFuture(null);
+  }
+
+  private static void requireUnlisted(String objectKey, Lease lease) {
+    requireUncommitted(
+        objectKey,
+        lease.getCommittedKeysList().contains(StagingKeySuffix.parseRandomPart(objectKey)));
+  }
+
+  private static void requireUncommitted(String objectKey, boolean isCommitted) {
+    if (isCommitted) {
+      throw createKeyError(objectKey, "has already been committed");
+    }
   }
 
   private static void listKey(
@@ -112,11 +135,17 @@ final class StagingCommits {
   }
 
   /** Writes the ownership row, on condition that none of {@code checkedPartitions} has one. */
-  private CompletableFuture<Void> insertRow(
+  static void writeRow(
       Transaction transaction, String objectKey, int partition, List<Integer> checkedPartitions) {
     var row = new RowAddress(partition, ReconcilerKeys.getOwnedKey(objectKey));
     checkedPartitions.forEach(checked -> transaction.requireRow(checked, row.key(), null));
     row.putEmpty(transaction);
+  }
+
+  /** As {@link #writeRow}, and refuses a key that is planned again if it has such a row. */
+  private CompletableFuture<Void> insertRow(
+      Transaction transaction, String objectKey, int partition, List<Integer> checkedPartitions) {
+    writeRow(transaction, objectKey, partition, checkedPartitions);
     int hash = objectKey.hashCode();
     return plannedHashes.getAndSet(Math.floorMod(hash, plannedHashes.length()), hash) == hash
         ? requireNoRow(objectKey, checkedPartitions)
@@ -133,11 +162,7 @@ final class StagingCommits {
                     partition ->
                         index.getRow(partition, ReconcilerKeys.getOwnedKey(objectKey), timestamp)))
         .thenAccept(
-            rows -> {
-              if (rows.stream().anyMatch(Optional::isPresent)) {
-                throw createKeyError(objectKey, "has already been committed");
-              }
-            });
+            rows -> requireUncommitted(objectKey, rows.stream().anyMatch(Optional::isPresent)));
   }
 
   static RequestException createKeyError(String objectKey, String reason) {

@@ -125,7 +125,7 @@ public final class StoreClock {
             });
   }
 
-  private boolean isPrecise() {
+  public boolean isPrecise() {
     Bounds known = bounds;
     if (known == null) {
       return false;

@@ -6,7 +6,9 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.Conflict;
@@ -15,6 +17,8 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.RowUpdate;
 import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.Slot;
+import io.listguard.server.index.proto.SlotOperation;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
@@ -46,6 +50,10 @@ public final class Committer {
   private final LayoutCache layouts;
   private final ConcurrencyLimiter twoPhaseLimiter;
   private final LockTimeout lockTimeout;
+  private volatile OperationPlanner operationPlanner =
+      (operation, slot) -> {
+        throw new ConflictException("The leader's node has no planner of operations");
+      };
 
   public Committer(
       Scheduler scheduler,
@@ -71,10 +79,30 @@ public final class Committer {
         sequencer, partitions, lockTimeout, id.build(), background, deferrable);
   }
 
+  void setOperationPlanner(OperationPlanner planner) {
+    operationPlanner = planner;
+  }
+
+  /** Plans an operation for a partition that this node leads. */
+  public OperationPlanner.Plan planOperation(SlotOperation operation, Slot slot) {
+    return operationPlanner.planOperation(operation, slot);
+  }
+
+  CompletableFuture<MutationResponse> applyOperation(int partition, SlotOperation operation) {
+    return updateLayoutOnConflict(
+        partitions
+            .write(partition, PartitionRequest.newBuilder().setOperation(operation))
+            .thenApply(PeerResponse::getMutation));
+  }
+
   CompletableFuture<Long> commit(
       Map<Integer, Update> updates, Commit.Builder commit, boolean background) {
+    return updateLayoutOnConflict(send(updates, commit, background));
+  }
+
+  private <T> CompletableFuture<T> updateLayoutOnConflict(CompletableFuture<T> write) {
     return Futures.recover(
-        send(updates, commit, background),
+        write,
         ConflictException.class,
         failure -> {
           Conflict conflict = failure.getConflict();

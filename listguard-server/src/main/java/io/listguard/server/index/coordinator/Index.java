@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
@@ -12,6 +14,7 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowResult;
+import io.listguard.server.index.proto.SlotOperation;
 import io.listguard.server.index.proto.SnapshotPin;
 import io.listguard.server.storage.Row;
 import java.time.Duration;
@@ -212,6 +215,32 @@ public final class Index {
 
   public Transaction beginTransaction() {
     return new Transaction(committer, layouts, /* background= */ false);
+  }
+
+  /** Sets the planner of the operations in the partitions that this node leads. */
+  public void setOperationPlanner(OperationPlanner planner) {
+    committer.setOperationPlanner(planner);
+  }
+
+  /** Sends {@code operation} to the leader of {@code partition}. Fails as a commit does. */
+  public CompletableFuture<MutationResponse> applyOperation(
+      int partition, SlotOperation operation) {
+    return committer.applyOperation(partition, operation);
+  }
+
+  /**
+   * Returns whether shard 0 of a split directory has a row that is written only under the unsplit
+   * layout. It needs no message if this node's replica has applied the split.
+   */
+  public CompletableFuture<Boolean> hasRowFromBeforeSplit(Layout layout, ByteString key) {
+    return partitions
+        .findLocalRowFromBeforeSplit(layout, key)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () ->
+                takeTimestamp()
+                    .thenCompose(timestamp -> getRow(layout.getShardPartition(0), key, timestamp))
+                    .thenApply(Optional::isPresent));
   }
 
   /** Begins a transaction that uses the share of each partition reserved for background work. */

@@ -1,5 +1,6 @@
 package io.listguard.server.index.coordinator;
 
+import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
@@ -7,6 +8,8 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.TransactionConfig;
+import io.listguard.server.index.format.Layout;
+import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
@@ -15,6 +18,7 @@ import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -86,6 +90,24 @@ public final class PartitionClient {
         retryQueues.get(partition),
         /* idempotent= */ request.hasResolve(),
         () -> send(partition, request));
+  }
+
+  /**
+   * Returns whether this node's replica of shard 0 has {@code key}, or nothing unless it has
+   * applied the split. The split is applied after every write under the unsplit layout.
+   */
+  Optional<Boolean> findLocalRowFromBeforeSplit(Layout layout, ByteString key) {
+    try {
+      return transport
+          .findLocalRows(layout.getShardPartition(0))
+          .filter(
+              rows ->
+                  ShardRows.readHeader(rows, layout.directoryId()).getSplitTimestamp()
+                      == layout.epoch())
+          .map(rows -> rows.get(key) != null);
+    } catch (IllegalStateException closed) {
+      return Optional.empty();
+    }
   }
 
   /** Makes one attempt, because a retry could arrive after the coordinator has fallen silent. */

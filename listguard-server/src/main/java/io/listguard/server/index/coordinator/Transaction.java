@@ -10,6 +10,7 @@ import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.RenameRows;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Commit;
+import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PathCheck;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.RowUpdate;
@@ -70,6 +71,11 @@ public final class Transaction {
   /** Returns the layout that this transaction assumes. It is verified in each shard touched. */
   public Layout getLayout(long directoryId) {
     return layouts.computeIfAbsent(directoryId, layoutCache::get);
+  }
+
+  /** Replaces this node's guess of the layout. Must precede every use of the directory. */
+  public void assumeLayout(Layout layout) {
+    layouts.put(layout.directoryId(), layout);
   }
 
   /** Returns the partition to which this transaction sends the updates of {@code slot}. */
@@ -219,6 +225,18 @@ public final class Transaction {
     Map<Integer, Update> updates = new TreeMap<>();
     partitions.forEach((partition, changes) -> updates.put(partition, changes.toUpdate()));
     return committer.commit(updates, commit, background);
+  }
+
+  /** Returns this transaction as one write, or throws if it needs two phases. */
+  public DirectWrite toDirectWrite() {
+    if (partitions.size() != 1 || commit.getMovedDirectoryIdsCount() > 0) {
+      throw new ConflictException(
+          "The transaction in partitions " + partitions.keySet() + " needs two phases");
+    }
+    return DirectWrite.newBuilder()
+        .setUpdate(partitions.values().iterator().next().toUpdate())
+        .addAllPathChecks(commit.getPathChecksList())
+        .build();
   }
 
   private void updateEveryShard(long directoryId, Consumer<ShardUpdate.Builder> action) {

@@ -88,6 +88,11 @@ final class PartitionBatch {
     apply(write.getUpdate(), timestamp);
   }
 
+  /** Returns the slot as the earlier commands of this batch left it. */
+  Slot readSlot(long directoryId, String name) {
+    return getSlot(directoryId, name).slot;
+  }
+
   void prepare(Prepare prepare, Prepare packed, long nowNanos) {
     check(prepare.getUpdate(), prepare.getTransactionId());
     locks.lock(prepare, nowNanos);

@@ -8,6 +8,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.NotLeaderException;
+import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.Pacer;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.Periodic;
@@ -31,6 +32,7 @@ import io.listguard.server.index.proto.RowResult;
 import io.listguard.server.index.proto.RowResults;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.TransactionId;
+import io.listguard.server.index.proto.Update;
 import io.listguard.server.replication.Leadership;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +63,7 @@ public final class PartitionLeader {
   private final LockTable locks = new LockTable();
   private final ReservationTable reservations = new ReservationTable(locks);
   private final PartitionWriter writer;
+  private final OperationPlanner operationPlanner;
   private volatile boolean registered;
 
   public PartitionLeader(
@@ -70,7 +73,9 @@ public final class PartitionLeader {
       SequencerClient sequencer,
       TimestampSource timestamps,
       DirectorySplitter splitter,
-      Pacer pacer) {
+      Pacer pacer,
+      OperationPlanner operationPlanner) {
+    this.operationPlanner = operationPlanner;
     this.leadership = leadership;
     this.term = term;
     this.scheduler = scheduler;
@@ -134,7 +139,14 @@ public final class PartitionLeader {
     long timestamp = request.getReadTimestamp();
     boolean expensive = PartitionRequests.readsManyRows(request);
     return switch (request.getBodyCase()) {
-      case WRITE -> writeAfterSplit(request.getWrite(), request.getBackground());
+      case WRITE ->
+          writeAfterSplit(
+              request.getWrite().getUpdate(), request.getBackground(), batch -> request.getWrite());
+      case OPERATION -> {
+        var queued = new QueuedOperation(request.getOperation(), operationPlanner);
+        yield writeAfterSplit(queued.describeUpdate(), /* background= */ false, queued::planWrite)
+            .thenApply(unused -> queued.getResponse());
+      }
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
       case RESOLVE ->
           writer
@@ -164,16 +176,18 @@ public final class PartitionLeader {
   }
 
   /** A write that a split refuses waits for it here, because its retries would delay the split. */
-  private CompletableFuture<PeerResponse> writeAfterSplit(DirectWrite write, boolean background) {
+  private CompletableFuture<PeerResponse> writeAfterSplit(
+      Update update, boolean background, Function<PartitionBatch, DirectWrite> planner) {
     return Futures.recover(
-        writer.write(write, background),
+        writer.write(update, background, planner),
         ConflictException.class,
         conflict ->
             locks
-                .findSplitEnd(write.getUpdate())
+                .findSplitEnd(update)
                 .orElseThrow(() -> conflict)
                 .thenComposeAsync(
-                    unused -> writer.write(write, background), scheduler.getCallerExecutor()));
+                    unused -> writer.write(update, background, planner),
+                    scheduler.getCallerExecutor()));
   }
 
   private boolean servesTerm(long requestTerm) {

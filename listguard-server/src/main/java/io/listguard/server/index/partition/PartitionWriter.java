@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,13 +133,16 @@ final class PartitionWriter {
     deferredPrepares.recover(committed, scheduler.nanoTime());
   }
 
-  synchronized CompletableFuture<PeerResponse> write(DirectWrite write, boolean background) {
+  /** {@code update} names the shards of the write that {@code planner} returns, and its weight. */
+  synchronized CompletableFuture<PeerResponse> write(
+      Update update, boolean background, Function<PartitionBatch, DirectWrite> planner) {
     submitDeferredResolves(/* background= */ true);
     return submit(
         PartitionCommand.Kind.WRITE,
-        write.getUpdate(),
+        update,
         background,
         batch -> {
+          DirectWrite write = planner.apply(batch);
           reservations.checkUnreserved(write.getUpdate());
           batch.write(write, timestamps.getMoves());
         });

@@ -1,0 +1,54 @@
+package io.listguard.server.index.partition;
+
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.server.index.common.OperationPlanner;
+import io.listguard.server.index.proto.DirectWrite;
+import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.proto.RowUpdate;
+import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.SlotOperation;
+import io.listguard.server.index.proto.SlotUpdate;
+import io.listguard.server.index.proto.Update;
+import java.util.Collections;
+import java.util.List;
+
+/** An operation that is planned when its batch is evaluated. */
+final class QueuedOperation {
+  /** Gives an operation the weight of its plan: a logged result, a task and an ownership row. */
+  private static final List<RowUpdate> EXPECTED_ROWS =
+      Collections.nCopies(3, RowUpdate.getDefaultInstance());
+
+  private final SlotOperation operation;
+  private final OperationPlanner planner;
+  private MutationResponse response = MutationResponse.getDefaultInstance();
+
+  QueuedOperation(SlotOperation operation, OperationPlanner planner) {
+    this.operation = operation;
+    this.planner = planner;
+  }
+
+  /** Returns an update that names the shard and the slot of every possible plan. */
+  Update describeUpdate() {
+    return Update.newBuilder()
+        .addAllRows(EXPECTED_ROWS)
+        .addShards(
+            ShardUpdate.newBuilder()
+                .setDirectoryId(operation.getDirectoryId())
+                .setEpoch(operation.getEpoch())
+                .addSlots(SlotUpdate.newBuilder().setName(operation.getName())))
+        .build();
+  }
+
+  DirectWrite planWrite(PartitionBatch batch) {
+    OperationPlanner.Plan plan =
+        planner.planOperation(
+            operation, batch.readSlot(operation.getDirectoryId(), operation.getName()));
+    response = plan.response();
+    return plan.write();
+  }
+
+  /** Returns the response of the last plan. */
+  PeerResponse getResponse() {
+    return PeerResponse.newBuilder().setMutation(response).build();
+  }
+}
