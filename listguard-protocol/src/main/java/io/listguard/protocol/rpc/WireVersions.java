@@ -11,9 +11,9 @@ import io.listguard.protocol.wire.Handshake;
  */
 public record WireVersions(int min, int max) {
   /** What this build offers as a caller, and accepts from other index nodes. */
-  public static final WireVersions CURRENT = new WireVersions(4, 4);
+  public static final WireVersions CURRENT = new WireVersions(5, 5);
 
-  /** Earlier versions have a subset of the client requests, but their nodes misread our rows. */
+  /** Earlier versions have a subset of the client requests, but their nodes announce no writes. */
   public static final WireVersions ACCEPTED_FROM_CLIENTS = new WireVersions(2, CURRENT.max);
 
   static WireVersions of(Handshake handshake) {

@@ -17,7 +17,6 @@ import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.LayoutCache;
 import io.listguard.server.index.coordinator.PartitionClient;
-import io.listguard.server.index.coordinator.ReadIndexClient;
 import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.migration.Migration;
@@ -26,8 +25,6 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
-import io.listguard.server.index.proto.ReadIndexRequest;
-import io.listguard.server.index.proto.ReadIndexes;
 import io.listguard.server.index.sequencer.Sequencer;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.replication.proto.TermReport;
@@ -103,9 +100,8 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
         };
     batchPacer = new Pacer(scheduler, MAX_BATCH_DELAY, FULL_BATCH_WRITE_COUNT);
     sequencerClient = new SequencerClient(scheduler, config, transport);
-    var readIndexes = new ReadIndexClient(config, transport);
-    timestamps = new TimestampSource(scheduler, sequencerClient, readIndexes);
-    partitionClient = new PartitionClient(scheduler, config, transport, timestamps, readIndexes);
+    timestamps = new TimestampSource(scheduler, sequencerClient);
+    partitionClient = new PartitionClient(scheduler, config, transport, timestamps);
     var layouts = new LayoutCache(config.partitionCount());
     committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index =
@@ -233,9 +229,6 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               + ", not "
               + request.getIncarnation());
     }
-    if (request.hasReadIndex()) {
-      return CompletableFuture.completedFuture(getReadIndexes(request.getReadIndex()));
-    }
     if (request.hasSequencer()) {
       Sequencer leader = sequencer.get();
       if (leader != null) {
@@ -253,17 +246,6 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
       }
     }
     throw new NotLeaderException();
-  }
-
-  private PeerResponse getReadIndexes(ReadIndexRequest request) {
-    var readIndexes = ReadIndexes.newBuilder();
-    for (ReadIndexRequest.Partition partition : request.getPartitionsList()) {
-      PartitionLeader leader = partitionLeaders.get(partition.getTerm().getPartition());
-      if (leader != null) {
-        leader.getReadIndex(partition).ifPresent(readIndexes::addPartitions);
-      }
-    }
-    return PeerResponse.newBuilder().setReadIndexes(readIndexes).build();
   }
 
   private static PeerResponse toResponse(Throwable wrapped) {

@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
  * The encoded listings of authoritative directories on one node.
  *
  * <p>Invariant: a snapshot equals its directory at every timestamp from {@code validFrom} through
- * {@code validThrough}, and only a read of every shard at a timestamp extends it to that timestamp.
+ * {@code validThrough}, and only the write feed or a read of every shard extends it to a later
+ * timestamp.
  */
 final class ListingCache {
   /** Loading a larger directory would delay its first page by seconds. */
@@ -74,9 +75,21 @@ final class ListingCache {
       long directoryId, boolean includeEtags, long timestamp) {
     var key = new Key(directoryId, includeEtags);
     Snapshot cached = snapshots.getIfPresent(key);
-    return cached != null && cached.validThrough >= timestamp
+    return cached != null && extendSnapshot(cached, directoryId, timestamp)
         ? CompletableFuture.completedFuture(Optional.of(cached))
         : refreshes.joinRead(key, timestamp, latest -> refreshSnapshot(key, latest));
+  }
+
+  /** Returns whether {@code snapshot} is valid through {@code timestamp}, without a read. */
+  private boolean extendSnapshot(Snapshot snapshot, long directoryId, long timestamp) {
+    long validThrough = snapshot.validThrough;
+    if (validThrough < timestamp) {
+      if (!index.isUnwritten(directoryId, validThrough)) {
+        return false;
+      }
+      snapshot.validThrough = timestamp;
+    }
+    return true;
   }
 
   boolean hasSnapshot(long directoryId, boolean includeEtags) {

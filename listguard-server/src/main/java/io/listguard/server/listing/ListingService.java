@@ -78,7 +78,7 @@ public final class ListingService {
           ListContinuation token = tokens.parseToken(path, request);
           PageQuery query = toQuery(path, request, token);
           return index
-              .takeReadTimestamp()
+              .takeTimestamp()
               .thenCompose(
                   now ->
                       token.getTimestamp() == 0

@@ -58,7 +58,7 @@ public final class NamespaceService {
 
   public CompletableFuture<Entry> lookUp(NamespacePath path) {
     return index
-        .takeReadTimestamp()
+        .takeTimestamp()
         .thenCompose(timestamp -> overlay.lookUp(path, timestamp))
         .thenApply(
             entry -> entry.orElseThrow(() -> NamespaceErrors.create(ErrorCode.NOT_FOUND, path)));

@@ -27,7 +27,7 @@ public final class PeerRequestCounter {
   private static Enum<?> getKind(PeerRequest request) {
     return request.hasSequencer()
         ? request.getSequencer().getBodyCase()
-        : request.hasPartition() ? request.getPartition().getBodyCase() : request.getBodyCase();
+        : request.getPartition().getBodyCase();
   }
 
   public static <Q extends MessageLite, R extends MessageLite> RpcHandler<Q, R> countRequests(

@@ -108,6 +108,9 @@ class ListingServiceTest {
     electLeader(groups.subList(0, 1), 0);
     electLeader(groups.subList(1, groups.size()), 1);
     assertThat(decodeEntries(listOnNode(0))).isEmpty();
+    // The cached listing needs a validation round only after a write.
+    fixture.createFile("/d/early", 1);
+    fixture.deletePath("/d/early");
     // The first request's validation round is lost, and the second request waits for the next one.
     fixture.cluster.getNode(1).process().pause(Duration.ofSeconds(1));
     var first = getService(0).list(request.build());

@@ -239,11 +239,31 @@ record IndexRaces(RaceDriver driver) {
   }
 
   void readFromNewSequencer() {
+    readAfterMissedWrite();
     if (driver.takeVariantBit()) {
       readAfterMissedMoves();
     } else {
       readDuringFirstSequencerAppend();
     }
+  }
+
+  /** A node misses a delete in a cached directory, which only the previous sequencer knew of. */
+  private void readAfterMissedWrite() {
+    String path = PARENT + "/written";
+    Call[] reads = {new Call.ListDirectory(PARENT, /* recursive= */ false), new Call.Lookup(path)};
+    driver.assignLeaders(1, 1);
+    createResolvedDirectory(PARENT);
+    writeInOnePartition();
+    driver.awaitRoundTrips();
+    driver.startCalls(reads);
+    driver.awaitCalls();
+    Duration isolationTime = Duration.ofSeconds(15);
+    driver.deployment.cluster.getNode(CLIENT_NODE).process().isolate(isolationTime);
+    driver.runCalls(new Call.Delete(path, false));
+    driver.moveSequencer(2);
+    driver.world.runFor(isolationTime);
+    driver.startCalls(reads);
+    driver.awaitCalls();
   }
 
   /** A node misses the move of a cached directory, and more moves than a new sequencer knows. */

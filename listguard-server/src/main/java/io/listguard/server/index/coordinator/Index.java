@@ -79,14 +79,6 @@ public final class Index {
     return timestamps.takeTimestamp();
   }
 
-  /**
-   * As {@link #takeTimestamp}. On a busy node, small reads of unchanged directories then need no
-   * message.
-   */
-  public CompletableFuture<Long> takeReadTimestamp() {
-    return timestamps.takeReadTimestamp();
-  }
-
   /** Returns the latest timestamp that this node has taken, or 0. It may be stale. */
   public long getLatestTimestamp() {
     return timestamps.getLatestTimestamp();
@@ -115,6 +107,14 @@ public final class Index {
    */
   public boolean isUnmoved(long directoryId, long since) {
     return timestamps.getMoves().isUnmoved(directoryId, since);
+  }
+
+  /**
+   * Returns true only if no slot of the directory was written after {@code since}, up to any
+   * timestamp that this node took before the call. False may also mean "unknown".
+   */
+  public boolean isUnwritten(long directoryId, long since) {
+    return timestamps.getLastWrites().isDirectoryUnwritten(directoryId, since);
   }
 
   /** Keeps {@code timestamp} readable for {@code duration}, or fails with SNAPSHOT_EXPIRED. */

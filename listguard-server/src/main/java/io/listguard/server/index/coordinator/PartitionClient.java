@@ -29,20 +29,19 @@ public final class PartitionClient {
   private final TransactionConfig config;
   private final PeerTransport transport;
   private final TimestampSource timestamps;
-  private final ReadIndexClient readIndexes;
+  private final ReplicaReader replicas;
   private final List<RetryQueue> retryQueues;
 
   public PartitionClient(
       Scheduler scheduler,
       TransactionConfig config,
       PeerTransport transport,
-      TimestampSource timestamps,
-      ReadIndexClient readIndexes) {
+      TimestampSource timestamps) {
     this.scheduler = scheduler;
     this.config = config;
     this.transport = transport;
     this.timestamps = timestamps;
-    this.readIndexes = readIndexes;
+    this.replicas = new ReplicaReader(timestamps, transport);
     this.retryQueues =
         Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
             .limit(config.partitionCount())
@@ -59,25 +58,35 @@ public final class PartitionClient {
 
   public CompletableFuture<PeerResponse> read(
       int partition, long timestamp, PartitionRequest.Builder request) {
+    checkTaken(timestamp);
+    request.setReadTimestamp(timestamp);
+    return LeaderCall.read(scheduler, retryQueues.get(partition), () -> send(partition, request));
+  }
+
+  /** The term registry and the write feed are complete only up to the latest timestamp. */
+  private void checkTaken(long timestamp) {
     if (timestamp > timestamps.getLatestTimestamp()) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
           "timestamp " + timestamp + " is later than any that this node has taken");
     }
-    request.setReadTimestamp(timestamp);
-    return LeaderCall.read(scheduler, retryQueues.get(partition), () -> send(partition, request));
   }
 
-  /** Reads this node's replica if that gives the leader's result, and otherwise asks the leader. */
+  /** Answers on this node if that gives the leader's result, and otherwise asks the leader. */
   CompletableFuture<ShardResult> readShard(int partition, ShardQuery query, long timestamp) {
+    checkTaken(timestamp);
     ShardResult local =
         PartitionRequests.readsManyRows(query) || query.hasSoleLockHolder()
             ? null
-            : readIndexes.getReader(partition).readShard(query, timestamp);
+            : replicas.readShard(partition, query, timestamp);
     return local != null
         ? CompletableFuture.completedFuture(local)
         : read(partition, timestamp, PartitionRequest.newBuilder().setReadShard(query))
-            .thenApply(PeerResponse::getShard);
+            .thenApply(
+                response -> {
+                  replicas.recordResult(partition, query, timestamp, response.getShard());
+                  return response.getShard();
+                });
   }
 
   /**

@@ -2,93 +2,116 @@ package io.listguard.server.index.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.ImmutableSet;
+import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
-import io.listguard.server.index.proto.ReadIndex;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.storage.ReplicaRows;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers small reads of one partition's unchanged shards from this node's replica.
+ * Answers small reads of unchanged shards without a message: a header on any node, and slots from
+ * this node's replica.
  *
- * <p>Invariant: a read at T uses a read index that was requested after T was issued. By then each
- * write at or below T was applied at the leader, or its directory was pending. So the replica has
- * them all if the directory is not pending, and the replica has applied the directory's last
- * reported write.
+ * <p>Invariant: a shard that its leader described as of one timestamp is the same at a later one,
+ * unless the write feed names it in between. A replica has that state once it has applied the log
+ * index that came with the description.
  */
 final class ReplicaReader {
-  private static final int MAX_DIRECTORY_COUNT = 16_384;
+  private static final int MAX_SHARD_COUNT = 250_000;
 
-  private record State(ReplicaRows rows, long timestamp, ImmutableSet<Long> pendingDirectoryIds) {}
+  private record Shard(long directoryHashKey, int partition) {}
 
-  /** A header that includes the batches up to {@code logIndex}, and perhaps later ones. */
-  private record CachedHeader(ShardHeader header, long logIndex) {}
+  /** A shard's state from {@code validFrom} through {@code validThrough}. */
+  private static final class Validation {
+    final ShardHeader header;
+    final long logIndex;
+    final long validFrom;
+    volatile long validThrough;
 
-  private final Map<Long, Long> writeIndexes = new ConcurrentHashMap<>();
-  private final Cache<Long, CachedHeader> headers =
-      Caffeine.newBuilder().maximumSize(MAX_DIRECTORY_COUNT).executor(Runnable::run).build();
-
-  /** {@code writeIndexes} has the writes in {@code (floorIndex, knownIndex]}. */
-  private volatile long floorIndex;
-
-  private volatile long knownIndex;
-  private volatile @Nullable State state;
-
-  long getKnownIndex() {
-    return knownIndex;
+    Validation(ShardHeader header, long logIndex, long timestamp) {
+      this.header = header;
+      this.logIndex = logIndex;
+      this.validFrom = timestamp;
+      this.validThrough = timestamp;
+    }
   }
 
-  /** Replies may arrive in any order. {@code timestamp} was issued before this one's request. */
-  synchronized void applyReadIndex(ReadIndex readIndex, ReplicaRows rows, long timestamp) {
-    long logIndex = readIndex.getLogIndex();
-    floorIndex = Math.max(floorIndex, readIndex.getFloorIndex());
-    if (writeIndexes.size() > MAX_DIRECTORY_COUNT) {
-      floorIndex = Math.max(floorIndex, knownIndex);
-      writeIndexes.clear();
-    }
-    for (long directoryId : readIndex.getWrittenDirectoryIdsList()) {
-      writeIndexes.merge(DirectoryIds.toHashKey(directoryId), logIndex, Math::max);
-    }
-    knownIndex = Math.max(knownIndex, logIndex);
-    State previous = state;
-    if (previous == null || previous.timestamp() < timestamp) {
-      state =
-          new State(rows, timestamp, ImmutableSet.copyOf(readIndex.getPendingDirectoryIdsList()));
+  private final TimestampSource timestamps;
+  private final PeerTransport transport;
+  private final Cache<Shard, Validation> validations =
+      Caffeine.newBuilder().maximumSize(MAX_SHARD_COUNT).executor(Runnable::run).build();
+
+  ReplicaReader(TimestampSource timestamps, PeerTransport transport) {
+    this.timestamps = timestamps;
+    this.transport = transport;
+  }
+
+  /** Keeps what the leader's {@code result} at {@code timestamp} shows of the whole shard. */
+  void recordResult(int partition, ShardQuery query, long timestamp, ShardResult result) {
+    ShardHeader header = result.getHeader();
+    // The slots of a dropped shard expire without a write.
+    if (result.hasCompleteLogIndex()
+        && header.getLastChangeTimestamp() <= timestamp
+        && !header.getDropped()) {
+      validations
+          .asMap()
+          .merge(
+              new Shard(DirectoryIds.toHashKey(query.getDirectoryId()), partition),
+              new Validation(header, result.getCompleteLogIndex(), timestamp),
+              (known, added) -> known.validThrough > added.validThrough ? known : added);
     }
   }
 
   /** Returns the leader's result of a query without a scan, or null if the leader must answer. */
-  @Nullable ShardResult readShard(ShardQuery query, long timestamp) {
-    State current = state;
-    if (current == null
-        || current.timestamp() < timestamp
-        || current.pendingDirectoryIds().contains(query.getDirectoryId())) {
+  @Nullable ShardResult readShard(int partition, ShardQuery query, long timestamp) {
+    Validation validation = findValidation(query.getDirectoryId(), partition, timestamp);
+    if (validation == null) {
       return null;
     }
+    ShardHeader header = validation.header;
+    // Only the leader corrects a layout, since the header of a dropped shard expires.
+    if (ShardRows.getEpoch(header, timestamp) != query.getEpoch()
+        || (query.hasChangedSince() && header.getLastChangeTimestamp() > query.getChangedSince())) {
+      return null;
+    }
+    if (query.getGet().getNamesCount() == 0) {
+      return ShardResult.newBuilder().setHeader(header).build();
+    }
+    ReplicaRows rows = transport.findLocalRows(partition).orElse(null);
     try {
-      return readUnchangedShard(current.rows(), query, timestamp);
+      return rows == null || rows.getAppliedIndex() < validation.logIndex
+          ? null
+          : readSlots(rows, header, query, timestamp);
     } catch (IllegalStateException closed) {
       return null;
     }
   }
 
-  private @Nullable ShardResult readUnchangedShard(
-      ReplicaRows rows, ShardQuery query, long timestamp) {
-    long directoryId = query.getDirectoryId();
-    ShardHeader header = readHeader(rows, directoryId);
-    if (header == null
-        || header.getLastChangeTimestamp() > timestamp
-        || (query.hasChangedSince() && header.getLastChangeTimestamp() > query.getChangedSince())) {
+  private @Nullable Validation findValidation(long directoryId, int partition, long timestamp) {
+    Validation validation =
+        validations.getIfPresent(new Shard(DirectoryIds.toHashKey(directoryId), partition));
+    if (validation == null || timestamp < validation.validFrom) {
       return null;
     }
+    long validThrough = validation.validThrough;
+    if (timestamp > validThrough) {
+      if (!timestamps.getLastWrites().isShardUnwritten(directoryId, partition, validThrough)) {
+        return null;
+      }
+      validation.validThrough = timestamp;
+    }
+    return validation;
+  }
+
+  /** Returns null if {@code rows} may have a write after {@code timestamp}. */
+  private static @Nullable ShardResult readSlots(
+      ReplicaRows rows, ShardHeader header, ShardQuery query, long timestamp) {
+    long directoryId = query.getDirectoryId();
     var result = ShardResult.newBuilder().setHeader(header);
     boolean hasOnlyOlderVersions = header.getLastChangeTimestamp() != 0;
     for (String name : query.getGet().getNamesList()) {
@@ -98,26 +121,10 @@ final class ReplicaReader {
     }
     // An absent row has no version, and a later write or the horizon may have removed it.
     return hasOnlyOlderVersions
-            || (ShardRows.readHeader(rows, directoryId).equals(header)
+            || (ShardRows.readHeader(rows, directoryId).getLastChangeTimestamp()
+                    == header.getLastChangeTimestamp()
                 && ShardRows.readHorizon(rows) <= timestamp)
         ? result.build()
         : null;
-  }
-
-  /** Returns null unless {@code rows} have the directory's last reported write. */
-  private @Nullable ShardHeader readHeader(ReplicaRows rows, long directoryId) {
-    Long key = DirectoryIds.toHashKey(directoryId);
-    // floorIndex is read last because it is raised before a write is forgotten.
-    long requiredIndex = Math.max(writeIndexes.getOrDefault(key, 0L), floorIndex);
-    long appliedIndex = rows.getAppliedIndex();
-    if (appliedIndex < requiredIndex) {
-      return null;
-    }
-    CachedHeader cached = headers.getIfPresent(key);
-    if (cached == null || cached.logIndex() < requiredIndex) {
-      cached = new CachedHeader(ShardRows.readHeader(rows, directoryId), appliedIndex);
-      headers.put(key, cached);
-    }
-    return cached.header();
   }
 }

@@ -33,8 +33,11 @@ public final class SequencerClient {
     this.retries = new RetryQueue(scheduler, "the sequencer");
   }
 
-  CompletableFuture<TimestampGrant> requestTimestamp(long latestTimestamp) {
-    return read(SequencerRequest.newBuilder().setTimestampAfter(latestTimestamp))
+  CompletableFuture<TimestampGrant> requestTimestamp(
+      long latestTimestamp, List<Long> writtenShardKeys) {
+    return read(SequencerRequest.newBuilder()
+            .setTimestampAfter(latestTimestamp)
+            .addAllWrittenShardKeys(writtenShardKeys))
         .thenApply(PeerResponse::getGrant);
   }
 

@@ -3,18 +3,17 @@ package io.listguard.server.index.coordinator;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.server.index.common.Pacer;
-import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.common.Waiter;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.TimestampGrant;
 import io.listguard.server.index.sequencer.InvalidationLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Takes timestamps for one node, and keeps what the sequencer sends with them.
  *
  * <p>Invariant: callers share a timestamp only if it was requested after each of them called. The
- * moves and the term registry are complete up to a timestamp before any caller sees it.
+ * moves, the write feed and the term registry are complete up to a timestamp before any caller sees
+ * it.
  */
 public final class TimestampSource {
   private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(2);
@@ -30,52 +30,50 @@ public final class TimestampSource {
   /** A round with this many callers is not paced, since its cost per caller is already small. */
   private static final int FULL_ROUND_SIZE = 64;
 
-  /** The callers of one timestamp. {@code readers} also wait for the read indexes. */
-  private record Round(List<Waiter<Long>> readers, List<Waiter<Long>> others) {
+  /** With one round in flight, a caller would first wait half a round trip for it to end. */
+  private static final int MAX_RUNNING_ROUND_COUNT = 4;
+
+  /** The callers of one timestamp, and the shards that they will write at it. */
+  private record Round(List<Waiter<Long>> waiters, List<Long> writtenShardKeys) {
     Round() {
       this(new ArrayList<>(), new ArrayList<>());
-    }
-
-    int getSize() {
-      return readers.size() + others.size();
     }
   }
 
   private final Scheduler scheduler;
   private final Pacer pacer;
   private final SequencerClient sequencer;
-  private final ReadIndexClient readIndexes;
   private final InvalidationLog moves = new InvalidationLog();
+  private final LastWriteTable lastWrites = new LastWriteTable();
   private final Map<Integer, PartitionTerm> terms = new ConcurrentHashMap<>();
 
+  /** Orders the grants without blocking the callers of the next round. */
+  private final Object grantLock = new Object();
+
   private Round nextRound = new Round();
-  private boolean requesting;
+  private int runningRoundCount;
   private volatile int lastRoundSize;
   private volatile long latestTimestamp;
   private volatile long horizon;
 
-  public TimestampSource(
-      Scheduler scheduler, SequencerClient sequencer, ReadIndexClient readIndexes) {
+  public TimestampSource(Scheduler scheduler, SequencerClient sequencer) {
     this.scheduler = scheduler;
     this.pacer = new Pacer(scheduler, MAX_ROUND_DELAY, FULL_ROUND_SIZE);
     this.sequencer = sequencer;
-    this.readIndexes = readIndexes;
   }
 
   public CompletableFuture<Long> takeTimestamp() {
-    return joinRound(Round::others);
+    return takeWriteTimestamp(List.of());
   }
 
-  CompletableFuture<Long> takeReadTimestamp() {
-    return joinRound(Round::readers);
-  }
-
-  private CompletableFuture<Long> joinRound(Function<Round, List<Waiter<Long>>> getWaiters) {
+  /** Returns a timestamp at which the write feed announces a write to each of the shards. */
+  public CompletableFuture<Long> takeWriteTimestamp(Collection<Long> shardKeys) {
     Waiter<Long> waiter = Waiter.createForCaller(scheduler);
     pacer.recordArrival();
     synchronized (this) {
-      getWaiters.apply(nextRound).add(waiter);
-      if (requesting || nextRound.getSize() > 1) {
+      nextRound.waiters().add(waiter);
+      nextRound.writtenShardKeys().addAll(shardKeys);
+      if (runningRoundCount == MAX_RUNNING_ROUND_COUNT || nextRound.waiters().size() > 1) {
         return waiter.result();
       }
     }
@@ -91,65 +89,54 @@ public final class TimestampSource {
     pacer.scheduleBatch(scheduler.getGroupExecutor(0), this::startRound);
   }
 
+  /** Runs once for each round, which is scheduled only while it may start. */
   private void startRound() {
     Round round;
     synchronized (this) {
-      if (requesting || nextRound.getSize() == 0) {
-        return;
-      }
-      requesting = true;
+      runningRoundCount++;
       round = nextRound;
       nextRound = new Round();
     }
-
-    lastRoundSize = round.getSize();
+    lastRoundSize = round.waiters().size();
     Futures.addCallback(
-        sequencer.requestTimestamp(latestTimestamp),
+        sequencer.requestTimestamp(latestTimestamp, round.writtenShardKeys()),
         grant -> {
           applyGrant(grant);
-          completeRound(round, grant.getTimestamp());
-          endRound(round);
+          Long timestamp = grant.getTimestamp();
+          endRound(round, (result, index) -> result.complete(timestamp));
         },
-        failure -> {
-          for (var waiters : List.of(round.others(), round.readers())) {
-            Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(failure));
-          }
-          endRound(round);
-        });
+        failure -> endRound(round, (result, index) -> result.completeExceptionally(failure)));
   }
 
-  private void completeRound(Round round, long timestamp) {
-    ObjIntConsumer<CompletableFuture<Long>> completer =
-        (result, index) -> result.complete(timestamp);
-    Waiter.completeAll(round.others(), completer);
-    // A lone reader shares no message.
-    if (round.readers().size() <= 1) {
-      Waiter.completeAll(round.readers(), completer);
-      return;
-    }
-    Periodic.ignoreResult(
-        readIndexes
-            .requestReadIndexes(terms.values(), timestamp, round.readers().size())
-            .whenComplete((unused, failure) -> Waiter.completeAll(round.readers(), completer)));
-  }
-
-  private void endRound(Round round) {
-    pacer.recordCompletions(round.getSize());
-    int waiterCount;
+  private void endRound(Round round, ObjIntConsumer<CompletableFuture<Long>> completer) {
+    pacer.recordCompletions(round.waiters().size());
+    boolean unblocksNextRound;
     synchronized (this) {
-      requesting = false;
-      waiterCount = nextRound.getSize();
+      unblocksNextRound =
+          runningRoundCount-- == MAX_RUNNING_ROUND_COUNT && !nextRound.waiters().isEmpty();
     }
-    if (waiterCount > 0) {
+    Waiter.completeAll(round.waiters(), completer);
+    if (unblocksNextRound) {
       scheduleRound();
     }
   }
 
+  /** A grant that a later one has overtaken adds nothing. */
   private void applyGrant(TimestampGrant grant) {
-    moves.addMoves(grant, latestTimestamp);
-    grant.getTermsList().forEach(term -> terms.put(term.getPartition(), term));
-    horizon = grant.getHorizon();
-    latestTimestamp = grant.getTimestamp();
+    synchronized (grantLock) {
+      if (grant.getTimestamp() > latestTimestamp) {
+        moves.addMoves(grant, latestTimestamp);
+        lastWrites.addWrites(grant.getWrites(), grant.getTimestamp());
+        grant.getTermsList().forEach(term -> terms.put(term.getPartition(), term));
+        horizon = grant.getHorizon();
+        latestTimestamp = grant.getTimestamp();
+      }
+    }
+  }
+
+  /** The table is complete up to every timestamp that this node has taken. */
+  LastWriteTable getLastWrites() {
+    return lastWrites;
   }
 
   long getLatestTimestamp() {

@@ -6,6 +6,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.format.ShardKeys;
 import io.listguard.server.index.format.UpdatePacker;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.DeferredPrepare;
@@ -21,10 +22,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -45,6 +48,7 @@ final class TwoPhaseCommit {
   private final boolean deferrable;
   private final Queue<DeferredPrepare> deferredPrepares = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Integer> chunkCounts = new ConcurrentSkipListMap<>();
+  private final Set<Long> writtenShardKeys = new ConcurrentSkipListSet<>();
   private final AtomicBoolean renewalsStarted = new AtomicBoolean();
   private volatile long lockDeadlineNanos;
   private volatile long renewalEndNanos;
@@ -76,6 +80,9 @@ final class TwoPhaseCommit {
    * @param totalWeight the size of the whole transaction, which extends its timeout
    */
   CompletableFuture<List<Void>> prepare(Map<Integer, List<Update>> chunks, long totalWeight) {
+    chunks.forEach(
+        (partition, updates) ->
+            updates.forEach(update -> ShardKeys.addKeys(update, partition, writtenShardKeys)));
     long timeoutMillis = LockTimeout.BASE.toMillis() + totalWeight / 4;
     lockDeadlineNanos =
         partitions.getScheduler().nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
@@ -153,6 +160,7 @@ final class TwoPhaseCommit {
                         commit
                             .setTransactionId(id)
                             .addAllDeferredPrepares(deferredPrepares)
+                            .addAllWrittenShardKeys(writtenShardKeys)
                             .build())
                     .whenComplete(
                         (outcome, failure) -> {

@@ -208,8 +208,8 @@ final class LockTable {
     shards.values().forEach(ShardLocks::completeSplitEnd);
   }
 
-  synchronized List<Long> listLockedDirectoryIds() {
-    return List.copyOf(shards.keySet());
+  boolean hasLocks(long directoryId) {
+    return shards.containsKey(directoryId);
   }
 
   synchronized boolean isDeferrable(TransactionId id) {

@@ -23,20 +23,18 @@ import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
-import io.listguard.server.index.proto.ReadIndex;
-import io.listguard.server.index.proto.ReadIndexRequest;
 import io.listguard.server.index.proto.Reserve;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowResult;
 import io.listguard.server.index.proto.RowResults;
 import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
 import io.listguard.server.replication.Leadership;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -194,19 +192,6 @@ public final class PartitionLeader {
     return registered && requestTerm <= term.getTerm();
   }
 
-  /** Reports what a read that arrived now would wait for, and what it would then see. */
-  public Optional<ReadIndex> getReadIndex(ReadIndexRequest.Partition request) {
-    if (!servesTerm(request.getTerm().getTerm())) {
-      return Optional.empty();
-    }
-    var readIndex =
-        ReadIndex.newBuilder()
-            .setPartition(term.getPartition())
-            .addAllPendingDirectoryIds(locks.listLockedDirectoryIds());
-    writer.exportBatches(request.getKnownIndex(), readIndex);
-    return leadership.getEnd().isDone() ? Optional.empty() : Optional.of(readIndex.build());
-  }
-
   private CompletableFuture<PeerResponse> reserveNames(Reserve reserve) {
     if (!reserve.getRenewal()) {
       writer.submitDeferredResolves(/* background= */ false);
@@ -221,6 +206,9 @@ public final class PartitionLeader {
 
   private CompletableFuture<PeerResponse> readShard(
       ShardQuery query, long timestamp, boolean expensive) {
+    // A read of named slots waits only for the holders of those names.
+    boolean awaitsAllWrites =
+        !query.hasSoleLockHolder() && !(query.hasGet() && locks.hasLocks(query.getDirectoryId()));
     List<TransactionId> holders = locks.findHolders(query);
     if (query.hasSoleLockHolder()) {
       if (!holders.equals(List.of(query.getSoleLockHolder()))) {
@@ -231,23 +219,31 @@ public final class PartitionLeader {
     CompletableFuture<Void> barrier =
         awaitCommitted(holders, timestamp, writer.awaitBatch(query.getDirectoryId(), timestamp));
     if (query.hasScan() || query.hasGet() || !query.hasChangedSince()) {
-
-      return readAfter(barrier, expensive, () -> runShardQuery(query, timestamp));
+      return readAfter(barrier, expensive, () -> runShardQuery(query, timestamp, awaitsAllWrites));
     }
     // The header alone answers for an unchanged shard. Changes can take thousands of row reads.
     ShardQuery headerQuery = query.toBuilder().clearChangedSince().build();
-    return readAfter(barrier, /* expensive= */ false, () -> runShardQuery(headerQuery, timestamp))
+    return readAfter(
+            barrier,
+            /* expensive= */ false,
+            () -> runShardQuery(headerQuery, timestamp, awaitsAllWrites))
         .thenCompose(
             response ->
                 response.getShard().getHeader().getLastChangeTimestamp() <= query.getChangedSince()
                     ? CompletableFuture.completedFuture(response)
                     : readAfter(
-                        barrier, /* expensive= */ true, () -> runShardQuery(query, timestamp)));
+                        barrier,
+                        /* expensive= */ true,
+                        () -> runShardQuery(query, timestamp, awaitsAllWrites)));
   }
 
-  private PeerResponse runShardQuery(ShardQuery query, long timestamp) {
+  /** With {@code hasAllWrites}, each write to the shard up to {@code timestamp} is applied. */
+  private PeerResponse runShardQuery(ShardQuery query, long timestamp, boolean hasAllWrites) {
+    long appliedIndex = leadership.getRows().getAppliedIndex();
+    ShardResult result = ShardReader.read(writer.getRows(), writer::getHorizon, query, timestamp);
     return PeerResponse.newBuilder()
-        .setShard(ShardReader.read(writer.getRows(), writer::getHorizon, query, timestamp))
+        .setShard(
+            hasAllWrites ? result.toBuilder().setCompleteLogIndex(appliedIndex).build() : result)
         .build();
   }
 

@@ -14,6 +14,7 @@ import io.listguard.server.index.common.Waiter;
 import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.PreparedRows;
+import io.listguard.server.index.format.ShardKeys;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.format.UpdatePacker;
@@ -23,7 +24,6 @@ import io.listguard.server.index.proto.Outcome;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.Prepare;
-import io.listguard.server.index.proto.ReadIndex;
 import io.listguard.server.index.proto.Resolve;
 import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.TransactionId;
@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,7 +82,6 @@ final class PartitionWriter {
   private final Pacer pacer;
   private final Executor executor;
   private final HeaderCache rows;
-  private final RecentBatches recentBatches;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
   private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
@@ -118,7 +118,6 @@ final class PartitionWriter {
     this.reservations = reservations;
     this.splitter = splitter;
     this.horizon = ShardRows.readHorizon(leadership.getRows());
-    this.recentBatches = new RecentBatches(leadership.getRows().getAppliedIndex());
   }
 
   RowReader getRows() {
@@ -251,15 +250,6 @@ final class PartitionWriter {
     return DONE;
   }
 
-  /** Reads the batch in flight first, because a batch is recorded before it ends. */
-  void exportBatches(long knownIndex, ReadIndex.Builder readIndex) {
-    BatchInFlight batch = batchInFlight;
-    if (batch != null) {
-      readIndex.addAllPendingDirectoryIds(batch.directoryIds);
-    }
-    recentBatches.exportBatches(knownIndex, readIndex);
-  }
-
   private synchronized CompletableFuture<PeerResponse> submit(
       PartitionCommand.Kind kind,
       Update update,
@@ -311,9 +301,13 @@ final class PartitionWriter {
 
     var batch = new BatchInFlight();
     boolean needsTimestamp = false;
+    Set<Long> writtenShardKeys = new LinkedHashSet<>();
     for (PartitionCommand command : commands) {
       boolean isWrite = command.kind() == PartitionCommand.Kind.WRITE;
       needsTimestamp |= isWrite;
+      if (isWrite) {
+        ShardKeys.addKeys(command.update(), term.getPartition(), writtenShardKeys);
+      }
       if (isWrite || command.kind() == PartitionCommand.Kind.RELEASE) {
         for (ShardUpdate shard : command.update().getShardsList()) {
           batch.directoryIds.add(shard.getDirectoryId());
@@ -329,7 +323,9 @@ final class PartitionWriter {
       return;
     }
     Futures.addCallback(
-        needsTimestamp ? timestamps.takeTimestamp() : CompletableFuture.completedFuture(0L),
+        needsTimestamp
+            ? timestamps.takeWriteTimestamp(writtenShardKeys)
+            : CompletableFuture.completedFuture(0L),
         timestamp -> {
           batch.timestamp = timestamp;
           append(batch, commands);
@@ -409,7 +405,6 @@ final class PartitionWriter {
   }
 
   private void finishBatch(BatchInFlight batch) {
-    recentBatches.addBatch(leadership.getRows().getAppliedIndex(), batch.directoryIds);
     batchInFlight = null;
     batch.done.complete(null);
     synchronized (this) {

@@ -47,7 +47,12 @@ public final class InvalidationLog {
     if (grant.getMovesAfter() > knownTimestamp) {
       raiseFloor(grant.getMovesAfter());
     }
-    grant.getMovesList().forEach(this::add);
+    for (DirectoryMove move : grant.getMovesList()) {
+      // The grants of concurrent rounds overlap.
+      if (move.getTimestamp() > knownTimestamp) {
+        add(move);
+      }
+    }
   }
 
   /** Returns the last {@code maxCount} moves of {@code earlier} and {@code later}. */

@@ -64,6 +64,7 @@ public final class Sequencer {
   private final Scheduler scheduler;
   private final TransactionConfig config;
   private final InvalidationLog moves = new InvalidationLog();
+  private final WriteFeed writeFeed;
   private final Map<Integer, PartitionTerm> terms = new TreeMap<>();
   private final Deque<Command> queue = new ArrayDeque<>();
 
@@ -86,6 +87,8 @@ public final class Sequencer {
       state = state.toBuilder().setRecentMoves(unknown).build();
     }
     moves.addMoves(state.getRecentMoves(), 0);
+    // Earlier leaders announced their writes with timestamps below the end of the last range.
+    writeFeed = new WriteFeed(state.getBaseTimestamp() + RANGE_SIZE - 1);
     KeyBuilder termKeys = Table.PARTITION_TERM.newKey();
     rows.scan(
         termKeys.build(),
@@ -112,7 +115,7 @@ public final class Sequencer {
                   failure -> {
                     throw new NotLeaderException();
                   })
-              .thenCompose(unused -> grantTimestamp(request.getTimestampAfter()));
+              .thenCompose(unused -> grantTimestamp(request));
       case GET_OUTCOME -> CompletableFuture.completedFuture(getOutcome(request.getGetOutcome()));
       case COMMIT -> submit(batch -> batch.commit(request.getCommit()));
       case ABORT -> submit(batch -> batch.abort(request.getAbort()));
@@ -132,13 +135,17 @@ public final class Sequencer {
     return submit(batch -> batch.deleteOutcomesBefore(timestamp));
   }
 
-  private CompletableFuture<PeerResponse> grantTimestamp(long callerTimestamp) {
+  private CompletableFuture<PeerResponse> grantTimestamp(SequencerRequest request) {
+    long callerTimestamp = request.getTimestampAfter();
     synchronized (this) {
       if (ready && nextTimestamp < state.getBaseTimestamp() + RANGE_SIZE) {
+        long timestamp = nextTimestamp++;
+        writeFeed.addWrites(request.getWrittenShardKeysList(), timestamp);
         var grant =
             TimestampGrant.newBuilder()
-                .setTimestamp(nextTimestamp++)
-                .setHorizon(state.getHorizon());
+                .setTimestamp(timestamp)
+                .setHorizon(state.getHorizon())
+                .setWrites(writeFeed.exportWrites(callerTimestamp, timestamp));
         moves.export(callerTimestamp, grant);
         if (termsChangeTimestamp > callerTimestamp) {
           grant.addAllTerms(terms.values());
@@ -146,7 +153,7 @@ public final class Sequencer {
         return CompletableFuture.completedFuture(PeerResponse.newBuilder().setGrant(grant).build());
       }
     }
-    return openRange().thenCompose(unused -> grantTimestamp(callerTimestamp));
+    return openRange().thenCompose(unused -> grantTimestamp(request));
   }
 
   private PeerResponse getOutcome(OutcomeQuery query) {
@@ -241,6 +248,9 @@ public final class Sequencer {
     state = newState;
     nextTimestamp = batch.getNextTimestamp();
     batch.getMoves().forEach(moves::add);
+    batch
+        .getWrittenShardKeys()
+        .forEach((timestamp, shardKeys) -> writeFeed.addWrites(shardKeys, timestamp));
     batch.getTerms().forEach(term -> terms.put(term.getPartition(), term));
     if (!ready || !batch.getTerms().isEmpty()) {
       termsChangeTimestamp = newState.getBaseTimestamp();

@@ -21,7 +21,9 @@ import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Evaluates the commands of one sequencer log entry, in order, and collects their writes. */
 final class SequencerBatch {
@@ -31,6 +33,7 @@ final class SequencerBatch {
   private final InvalidationLog appliedMoves;
   private final InvalidationLog batchMoves = new InvalidationLog();
   private final List<DirectoryMove> moves = new ArrayList<>();
+  private final Map<Long, List<Long>> writtenShardKeys = new LinkedHashMap<>();
   private final List<PartitionTerm> terms = new ArrayList<>();
   private final long baseTimestamp;
   private final long horizon;
@@ -71,6 +74,7 @@ final class SequencerBatch {
     }
     commit.getDeferredPreparesList().forEach(this::storePrepare);
     long timestamp = nextTimestamp++;
+    writtenShardKeys.put(timestamp, commit.getWrittenShardKeysList());
     for (long directoryId : commit.getMovedDirectoryIdsList()) {
       var move =
           DirectoryMove.newBuilder().setDirectoryId(directoryId).setTimestamp(timestamp).build();
@@ -199,6 +203,11 @@ final class SequencerBatch {
 
   List<DirectoryMove> getMoves() {
     return moves;
+  }
+
+  /** Returns the shards of each commit by its timestamp, in ascending order. */
+  Map<Long, List<Long>> getWrittenShardKeys() {
+    return writtenShardKeys;
   }
 
   List<PartitionTerm> getTerms() {

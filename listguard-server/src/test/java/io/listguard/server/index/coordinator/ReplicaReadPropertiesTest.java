@@ -50,7 +50,7 @@ class ReplicaReadPropertiesTest {
       Index reader = cluster.getRandomNode().services();
       for (int i = 0; i < 5; i++) {
         recordViolation(
-            reader.takeReadTimestamp().thenCompose(timestamp -> checkSlot(reader, timestamp)));
+            reader.takeTimestamp().thenCompose(timestamp -> checkSlot(reader, timestamp)));
       }
       if (random.nextInt(3) == 0) {
         Index writer = cluster.getRandomNode().services();
