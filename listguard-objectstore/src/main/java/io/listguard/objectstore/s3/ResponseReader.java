@@ -26,7 +26,16 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
   private static final Pattern TOKEN_ERRORS =
       Pattern.compile("ExpiredToken|InvalidToken|TokenRefreshRequired|InvalidAccessKeyId");
 
-  final S3Request request;
+  /** The codes of a 400 or 409 whose request was damaged in transit or met a concurrent one. */
+private static final Pattern TRANSIENT_ERRORS = Pattern.compile(
+ "RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch"
+ + "|OperationAborted|ConditionalRequestConflict|PriorRequestNotComplete");
+
+/** The key management service's code follows a prefix, or is in the message. */
+private static final Pattern THROTTLING_ERRORS = Pattern.compile(
+ "ThrottlingException|^(Throttl|RequestThrottled|SlowDown|RequestLimitExceeded|TooManyRequests)");
+
+final S3Request request;
   final CompletableFuture<T> result = new CompletableFuture<>();
   private final BiFunction<HttpHeaders, byte[], T> parser;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -89,12 +98,12 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
     String error = describeBody();
     Kind kind =
         switch (status) {
-          case 304, 400 -> classifyBadRequest(error);
+          case 304, 412 -> Kind.PRECONDITION_FAILED;
+case 400 -> classifyBadRequest(error);
           case 403 -> classifyDenial(error);
           case 404 -> classifyAbsence(error);
-          case 409 ->
-              error.startsWith("ConditionalRequestConflict") ? Kind.UNAVAILABLE : Kind.REJECTED;
-          case 412 -> Kind.PRECONDITION_FAILED;
+          case 408 -> getFaultKind(); // A proxy may have forwarded the request.
+case 409 -> TRANSIENT_ERRORS.matcher(error).lookingAt() ? Kind.UNAVAILABLE : Kind.REJECTED;
           case 416 -> Kind.INVALID_RANGE;
           case 429, 503 -> Kind.THROTTLED;
           case 501 -> Kind.UNSUPPORTED;
@@ -104,11 +113,11 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
   }
 
   private Kind classifyBadRequest(String error) {
-    if (error.startsWith("RequestTimeout")) {
+    if (TRANSIENT_ERRORS.matcher(error).lookingAt()) {
       return Kind.UNAVAILABLE;
     }
-    if (error.contains("ThrottlingException")) {
-      return Kind.THROTTLED; // From the key management service.
+    if (THROTTLING_ERRORS.matcher(error).find()) {
+ return Kind.THROTTLED;
     }
     return request.isConditionalMutation() ? Kind.UNSUPPORTED : Kind.REJECTED;
   }
@@ -125,6 +134,7 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
   }
 
   private Kind classifyDenial(String error) {
+if (THROTTLING_ERRORS.matcher(error).lookingAt()) { return Kind.THROTTLED; }
     if (error.startsWith("RequestTimeTooSkewed")
         || error.matches("(?s).*not (yet valid|valid yet).*")) {
       return Kind.UNAVAILABLE; // The next attempt is signed with the store's time.

@@ -149,8 +149,11 @@ class LateRequestTest {
   void refusedConditionIsNotSentWithEveryRequest() {
     configure(SimulatorSettings.CONDITIONS, "refuse");
     fixture.createDirectory("/directory");
-    fixture.putFile("/directory/first", "content");
-    assertThat(fixture.awaitIdle("/")).isEmpty();
+    // A node needs the refusals of three requests that did not overlap.
+    for (int i = 0; i < 3; i++) {
+      fixture.putFile("/directory/first-" + i, "content");
+      assertThat(fixture.awaitIdle("/")).isEmpty();
+    }
     long copyCount = fixture.bucket.getRequestCount(S3Operation.COPY);
 
     fixture.putFile("/directory/second", "content");
