@@ -43,6 +43,12 @@ import java.util.function.Supplier;
  * been applied, so one call applies it at most once.
  */
 final class NamespaceClient {
+  private static final int MAX_TIMEOUTS_PER_MEMORY_WAIT = 10;
+  private static final Duration INITIAL_MEMORY_DELAY = Duration.ofMillis(500);
+
+  /** A larger batch adds to it, because each attempt sends the whole batch again. */
+  private static final Duration MAX_MEMORY_DELAY = Duration.ofSeconds(1);
+
   private static final Duration MAX_TIMESTAMP_AGE = Duration.ofSeconds(30);
   private static final int MAX_CONCURRENT_RESOLUTIONS = 128;
 
@@ -152,8 +158,34 @@ final class NamespaceClient {
 
   /** Applies {@code mutation} in the directories that its paths lead to during the call. */
   CompletableFuture<Response> apply(Mutation mutation, boolean createParents) {
-    return resolveAndApply(
-        mutation, createParents, sender.createDeadline() + mutation.getProcessingTime().toNanos());
+    return applyWhenAdmitted(mutation, createParents, scheduler.nanoTime(), 0);
+  }
+
+  /** The time for which a batch waits behind other batches does not count toward its timeout. */
+  private CompletableFuture<Response> applyWhenAdmitted(
+      Mutation mutation, boolean createParents, long startNanos, int attempt) {
+    long deadline = sender.createDeadline() + mutation.getProcessingTime().toNanos();
+    long maxWaitNanos = (deadline - scheduler.nanoTime()) * MAX_TIMEOUTS_PER_MEMORY_WAIT;
+    CompletableFuture<Response> applied = resolveAndApply(mutation, createParents, deadline);
+    return !mutation.isBatch()
+        ? applied
+        : Futures.recover(
+            applied,
+            RequestException.class,
+            refusal ->
+                refusal.getCode() == ErrorCode.OVERLOADED
+                        && refusal.getFailure().getMemoryFull()
+                        && !sender.isClosed()
+                        && scheduler.nanoTime() - startNanos < maxWaitNanos
+                    ? Futures.backOff(
+                            scheduler,
+                            attempt,
+                            INITIAL_MEMORY_DELAY,
+                            MAX_MEMORY_DELAY.plus(mutation.getProcessingTime().dividedBy(10)))
+                        .thenCompose(
+                            unused ->
+                                applyWhenAdmitted(mutation, createParents, startNanos, attempt + 1))
+                    : applied);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.listguard.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.listguard.protocol.wire.Failure;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -317,5 +320,25 @@ class RetryTest {
     return call.handle((unused, failure) -> Optional.ofNullable((ListGuardException) failure))
         .join()
         .map(ListGuardException::getCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, true", "600, false"})
+  void batchWaitsForMemoryBeyondItsTimeoutButNotForever(int fullSeconds, boolean isApplied) {
+    long endNanos = index.scheduler.nanoTime() + Duration.ofSeconds(fullSeconds).toNanos();
+    var refusal =
+        Response.newBuilder()
+            .setFailure(Failure.newBuilder().setCode(ErrorCode.OVERLOADED).setMemoryFull(true))
+            .build();
+    index.replyOverride =
+        request ->
+            Optional.of(
+                    index.scheduler.nanoTime() < endNanos ? refusal : Response.getDefaultInstance())
+                .filter(unused -> request.hasMutation())
+                .map(CompletableFuture::completedFuture);
+
+    var batch = new Batch().rename("/a", "/b", false).rename("/c", "/d", false);
+    assertThat(awaitFailure(client.applyAsync(batch), Duration.ofMinutes(2)))
+        .isEqualTo(isApplied ? Optional.empty() : Optional.of(ErrorCode.OVERLOADED));
   }
 }

@@ -337,7 +337,7 @@ public final class IndexNode {
             .setWireVersions(WireVersions.ACCEPTED_FROM_CLIENTS)
             .addService(
                 RpcService.CLIENT,
-                new BoundedRequestParser(Runtime.getRuntime().maxMemory()),
+                new BoundedRequestParser(scheduler, services.getMemoryBudget()),
                 handler));
   }
 

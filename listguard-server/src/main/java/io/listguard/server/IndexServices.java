@@ -1,5 +1,7 @@
 package io.listguard.server;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
@@ -51,6 +53,7 @@ public final class IndexServices implements AutoCloseable {
   private final long incarnation;
   private final Map<String, String> storeSettings;
   private final ObjectStore store;
+  private final MemoryBudget memoryBudget;
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
@@ -72,6 +75,12 @@ public final class IndexServices implements AutoCloseable {
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
     this.store = store;
+    memoryBudget = new MemoryBudget(scheduler, Runtime.getRuntime().maxMemory());
+    metrics.gauge(
+        "listguard.memory.budget.used.bytes",
+        memoryBudget,
+        budget -> (double) budget.getUsedBytes());
+    metrics.gauge("listguard.memory.budget.waiting", memoryBudget, MemoryBudget::getWaiterCount);
     storeSettings = settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT));
     TransactionConfig transactionConfig = createTransactionConfig(settings, nodeIds);
     transactions = new TransactionService(scheduler, transactionConfig, peers);
@@ -98,7 +107,8 @@ public final class IndexServices implements AutoCloseable {
             transactions.getIndex(),
             new LeaseService(scheduler, transactions.getIndex(), reconcilerConfig));
     listings =
-        new ListingService(scheduler, namespace, ListingConfig.from(settings, transactionConfig));
+        new ListingService(
+            scheduler, namespace, ListingConfig.from(settings, transactionConfig), memoryBudget);
   }
 
   private static TransactionConfig createTransactionConfig(
@@ -134,6 +144,10 @@ public final class IndexServices implements AutoCloseable {
 
   public ProtectedPaths getProtectedPaths() {
     return namespace.getProtectedPaths();
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   public NamespaceService getNamespace() {

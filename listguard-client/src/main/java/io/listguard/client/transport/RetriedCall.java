@@ -180,6 +180,11 @@ final class RetriedCall {
       }
       permanentFailure = failure;
     }
+    if (failure.getMemoryFull() && policy.hasEffect() && !policy.hedged() && !mayHaveApplied) {
+      // The caller starts again with a new deadline, so that no attempt is admitted just before its
+      // end.
+      permanentFailure = failure;
+    }
     Duration delay = getRetryDelay(failure.getCode(), failureCount++);
     if (!pendingNodes.isEmpty()
         && (failure.getCode() == ErrorCode.OVERLOADED || failureCount > nodeCount)) {

@@ -1,5 +1,7 @@
 package io.listguard.protocol.rpc;
 
+import io.listguard.protocol.wire.Failure;
+
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
@@ -31,6 +33,8 @@ final class ServerConnection extends FrameReader {
 
   /** An estimate of the heap that an unanswered request needs, apart from its own bytes. */
   private static final int CALL_OVERHEAD_BYTES = 1024;
+
+  private static final int MIN_LARGE_REQUEST_BYTES = 256 << 10;
 
   private final RpcServer.Context server;
   private final Channel socket;
@@ -88,15 +92,29 @@ final class ServerConnection extends FrameReader {
           "A request of %d bytes in %d parts exceeds the limit of %d bytes in 1 part"
               .formatted(request.bodyLength(), request.partCount(), limits.maxRequestBytes()));
     }
+    // Large requests wait for memory while they are in flight, and must leave room for small ones.
+    if (request.bodyLength() >= MIN_LARGE_REQUEST_BYTES
+        && server.inFlightBytes().get() + estimateBytes(request)
+            > limits.maxInFlightBytes() / 4 * 3) {
+      throw createOverloadRefusal(limits);
+    }
     callCount++;
     long inFlightBytes = server.inFlightBytes().addAndGet(estimateBytes(request));
     if (callCount > limits.maxCallsPerConnection() || inFlightBytes > limits.maxInFlightBytes()) {
       releaseCapacity(request);
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "Too many requests in flight: the limits are %d per connection and %d bytes per node"
-              .formatted(limits.maxCallsPerConnection(), limits.maxInFlightBytes()));
+      throw createOverloadRefusal(limits);
     }
+  }
+
+  private RequestException createOverloadRefusal(RpcLimits limits) {
+    return new RequestException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.OVERLOADED)
+            .setMemoryFull(callCount < limits.maxCallsPerConnection())
+            .setMessage(
+                "Too many requests in flight: the limits are %d per connection and %d bytes per node"
+                    .formatted(limits.maxCallsPerConnection(), limits.maxInFlightBytes()))
+            .build());
   }
 
   private void releaseCapacity(FrameHeader request) {

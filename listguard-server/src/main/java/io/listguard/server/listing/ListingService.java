@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import com.google.common.cache.Cache;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -52,14 +54,15 @@ public final class ListingService {
   /** Traversals by the query of their next page. Its request removes one before it resumes it. */
   private final Cache<SnapshotQuery, TreeWalk> suspendedWalks;
 
-  public ListingService(Scheduler scheduler, NamespaceService namespace, ListingConfig config) {
+  public ListingService(
+      Scheduler scheduler, NamespaceService namespace, ListingConfig config, MemoryBudget budget) {
     this.scheduler = scheduler;
     this.config = config;
     index = namespace.getIndex();
     paths = namespace.getPaths();
     var scanner = new IndexScanner(scheduler, index.getDirectories());
     cache = new ListingCache(scheduler, index, scanner, config.cacheBytes());
-    reader = new SnapshotReader(scheduler, namespace, scanner, config);
+    reader = new SnapshotReader(scheduler, namespace, scanner, config, budget);
     tokens = new ContinuationTokens(index, config);
     firstPages = new SharedReads<>(index);
     nextPages = new SharedReads<>(index);

@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.common.Futures;
@@ -25,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class MergedReader {
   static final int NO_WINDOW = 0;
 
-  /** How many listings of the maximum size may be in memory at once. */
-  private static final int MAX_CONCURRENT_FULL_READS = 2;
+  /** A child, its name and their map entry. */
+  private static final int HEAP_BYTES_PER_CHILD = 350;
 
   /** With more names from the store, scanning the tombstones is cheaper than a lookup of each. */
   private static final int MAX_LOOKED_UP_NAMES = 2048;
@@ -58,10 +59,15 @@ final class MergedReader {
   private final IndexScanner scanner;
   private final StoreScanner storeScanner;
   private final long maxStoreKeys;
-  private final AtomicLong totalStoreKeyCount = new AtomicLong();
+  private final MemoryBudget budget;
 
   MergedReader(
-      Scheduler scheduler, NamespaceService namespace, IndexScanner scanner, long maxStoreKeys) {
+      Scheduler scheduler,
+      NamespaceService namespace,
+      IndexScanner scanner,
+      long maxStoreKeys,
+      MemoryBudget budget) {
+    this.budget = budget;
     this.scheduler = scheduler;
     this.namespace = namespace;
     this.index = namespace.getIndex();
@@ -80,8 +86,7 @@ final class MergedReader {
   CompletableFuture<PathContents> readPath(
       NamespacePath path, Location location, KeyRange range, int windowSize, long timestamp) {
     var read = new Read(path, range, windowSize, timestamp);
-    return read.readLocation(location)
-        .whenComplete((value, failure) -> totalStoreKeyCount.addAndGet(-read.storeKeyCount));
+    return read.readLocation(location).whenComplete((value, failure) -> read.memory.close());
   }
 
   /**
@@ -120,6 +125,7 @@ final class MergedReader {
     private final int windowSize;
     private final long timestamp;
     private final Map<String, Child> children = new LinkedHashMap<>();
+    private final MemoryBudget.Account memory = budget.openAccount();
     private boolean storeListed;
     private long storeKeyCount;
     private Optional<String> endKey = Optional.empty();
@@ -179,6 +185,7 @@ final class MergedReader {
     }
 
     private void putChild(Child child) {
+      memory.charge(HEAP_BYTES_PER_CHILD);
       children.put(child.getName(), child);
     }
 
@@ -331,17 +338,14 @@ final class MergedReader {
 
     private void countStoreKeys(int count) {
       storeKeyCount += count;
-      long totalCount = totalStoreKeyCount.addAndGet(count);
+
       if (storeKeyCount > maxStoreKeys) {
         throw new RequestException(
             ErrorCode.LIMIT_EXCEEDED,
             "Directory %s has more than %d keys in the store; run 'listguard import' on it first"
                 .formatted(path, maxStoreKeys));
       }
-      if (totalCount > MAX_CONCURRENT_FULL_READS * maxStoreKeys) {
-        throw new RequestException(
-            ErrorCode.OVERLOADED, "Too many large merged listings are running; retry later");
-      }
+      memory.charge((long) count * HEAP_BYTES_PER_CHILD);
     }
 
     private PathContents sortChildren(Location location) {

@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import com.google.common.cache.Cache;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
@@ -15,16 +17,22 @@ final class SnapshotReader {
 
   private final DirectoryReader directories;
   private final Overlay overlay;
+  private final MemoryBudget budget;
   private final IndexScanner scanner;
   private final MergedReader mergedReader;
   private final Cache<Key, PathContents.Merged> retained;
 
   SnapshotReader(
-      Scheduler scheduler, NamespaceService namespace, IndexScanner scanner, ListingConfig config) {
+      Scheduler scheduler,
+      NamespaceService namespace,
+      IndexScanner scanner,
+      ListingConfig config,
+      MemoryBudget budget) {
+    this.budget = budget;
     this.scanner = scanner;
     overlay = namespace.getOverlay();
     directories = namespace.getIndex().getDirectories();
-    mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys());
+    mergedReader = new MergedReader(scheduler, namespace, scanner, config.maxMergedKeys(), budget);
     retained =
         PagingCaches.createCache(
             scheduler,
@@ -90,5 +98,9 @@ final class SnapshotReader {
   void retainForNextPage(
       NamespacePath path, KeyRange range, long timestamp, PathContents.Merged contents) {
     retained.put(new Key(path, range.namePrefix, timestamp), contents);
+  }
+
+  MemoryBudget.Account openAccount() {
+    return budget.openAccount();
   }
 }

@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -50,12 +52,18 @@ final class TreeWalk {
   /** After this many, as in a long run of deleted keys, a whole concurrent read is faster. */
   private static final int MAX_WINDOWS_PER_DIRECTORY = 8;
 
+  private static final int HEAP_BYTES_PER_CHILD = 200;
+
   private final Scheduler scheduler;
   private final SnapshotReader reader;
   private final PageQuery query;
   private final long timestamp;
   private final Deque<Frame> stack = new ArrayDeque<>();
   private BlockWriter writer;
+
+  /** Covers the batches that the current page has read from the index and not yet written. */
+  private volatile MemoryBudget.Account memory;
+
   private long previousPagesEntryCount;
   private long deadlineNanos;
   private boolean truncated;
@@ -79,6 +87,7 @@ final class TreeWalk {
       boolean firstPage) {
     this.scheduler = scheduler;
     this.reader = reader;
+    memory = reader.openAccount();
     this.query = query;
     this.timestamp = timestamp;
     windowed =
@@ -90,7 +99,8 @@ final class TreeWalk {
   CompletableFuture<Page> readPage(Location location) {
     return new Frame(query.path(), new byte[0], query.namePrefix(), query.startAfter())
         .openLocation(location, /* prefetch= */ false)
-        .thenComposeAsync(this::traverseTree, scheduler);
+        .thenComposeAsync(this::traverseTree, scheduler)
+        .whenComplete((page, failure) -> memory.close());
   }
 
   private CompletableFuture<Page> traverseTree(Frame root) {
@@ -110,8 +120,10 @@ final class TreeWalk {
     writer = new BlockWriter(query.includeEtags());
     truncated = false;
     windowed = false;
+    memory = reader.openAccount();
     return CompletableFuture.completedFuture(null)
-        .thenComposeAsync(unused -> fillPage(), scheduler);
+        .thenComposeAsync(unused -> fillPage(), scheduler)
+        .whenComplete((page, failure) -> memory.close());
   }
 
   /** Estimates the number of entries that this traversal keeps in memory between two pages. */
@@ -146,6 +158,7 @@ final class TreeWalk {
           return frame.readRemainder(directory.nextKey()).thenApplyAsync(unused -> true, scheduler);
         }
         frame.writeDeferredEntry();
+        frame.refundBatch();
         stack.pop();
         continue;
       }
@@ -257,6 +270,8 @@ final class TreeWalk {
     private Location requestedLocation = location;
 
     private List<Child> batch = List.of();
+    private MemoryBudget.@Nullable Account batchAccount;
+    private long batchBytes;
     private int nextIndex;
     private int prefetchIndex;
     private int prefetchCount;
@@ -338,7 +353,7 @@ final class TreeWalk {
       prefetchIndex = 0;
       if (opened instanceof PathContents.Authoritative directory) {
         location = directory.location();
-        batch = directory.scan().getBatch();
+        acceptBatch(directory.scan());
       } else if (opened instanceof PathContents.Merged directory) {
         location = directory.location();
         batch = directory.children();
@@ -349,11 +364,26 @@ final class TreeWalk {
       return this;
     }
 
+    private void acceptBatch(IndexScanner.Scan scan) {
+      refundBatch();
+      batch = scan.getBatch();
+      batchBytes = (long) batch.size() * HEAP_BYTES_PER_CHILD;
+      batchAccount = memory;
+      batchAccount.charge(batchBytes);
+    }
+
+    void refundBatch() {
+      if (batchAccount != null) {
+        batchAccount.refund(batchBytes);
+        batchAccount = null;
+      }
+    }
+
     CompletableFuture<Void> readNextBatch(IndexScanner.Scan scan) {
       return scan.readNextBatch(getScanLimit())
           .thenRun(
               () -> {
-                batch = scan.getBatch();
+                acceptBatch(scan);
                 nextIndex = 0;
                 prefetchIndex = 0;
               });

@@ -1,5 +1,7 @@
 package io.listguard.server.namespace;
 
+import io.listguard.common.ConcurrencyLimiter;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -24,7 +26,6 @@ import io.listguard.server.index.proto.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,8 +43,13 @@ import org.jspecify.annotations.Nullable;
  * makes the attempt's transaction conditional on them and on the paths to them.
  */
 final class MutationInputs {
-  /** With more unknown names than this, one listing of a merged directory replaces the lookups. */
+  /**
+   * A lookup takes a LIST and a HEAD. With more unknown names than this in a merged directory, or
+   * more renames than this in the mutation, the names share LIST requests.
+   */
   private static final int MAX_STORE_LOOKUPS = 64;
+
+  private static final int MAX_CONCURRENT_LISTS = 256;
 
   private static final int MAX_CONCURRENT_DIRECTORIES = 256;
 
@@ -76,6 +82,11 @@ final class MutationInputs {
 
   private final Removal.Kind emptyRemovalKind;
 
+  /** Set for a mutation that is large enough to share LIST requests. */
+  private @Nullable ConcurrencyLimiter listLimiter;
+
+  private boolean hasManyOperands;
+
   /** {@code emptyRemovalKind} is how the mutation removes a directory that must be empty. */
   MutationInputs(
       NamespaceService namespace,
@@ -95,6 +106,10 @@ final class MutationInputs {
 
   /** In a {@code firstAttempt}, names that are usually absent are left to the commit to check. */
   CompletableFuture<Void> load(List<Operand> operands, boolean firstAttempt) {
+    if (operands.size() > MAX_STORE_LOOKUPS) {
+      listLimiter = new ConcurrencyLimiter(index.getScheduler(), MAX_CONCURRENT_LISTS);
+      hasManyOperands = operands.size() > 2 * MAX_STORE_LOOKUPS;
+    }
     // A plan that rests on an assumption must not adopt a file, because it may be refused after
     // all.
     boolean optimistic =
@@ -251,7 +266,7 @@ final class MutationInputs {
     String prefix = parent.getBackingPrefix();
     Map<String, Entry> found = new ConcurrentSkipListMap<>();
     CompletableFuture<?> observed;
-    if (names.size() <= MAX_STORE_LOOKUPS) {
+    if (listLimiter == null || (!hasManyOperands && names.size() <= MAX_STORE_LOOKUPS)) {
 
       observed =
           Futures.mapAll(
@@ -266,15 +281,7 @@ final class MutationInputs {
                                   : completedFuture(listed))
                       .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
     } else {
-      Set<String> nameSet = new HashSet<>(names);
-      observed =
-          view.listChildren(
-              prefix,
-              children -> {
-                children.keySet().retainAll(nameSet);
-                found.putAll(children);
-                return completedFuture(true);
-              });
+      observed = view.findChildren(prefix, names, listLimiter).thenAccept(found::putAll);
     }
     return observed.thenCompose(
         unused -> {

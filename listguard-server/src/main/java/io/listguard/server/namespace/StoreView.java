@@ -1,5 +1,10 @@
 package io.listguard.server.namespace;
 
+import io.listguard.common.ConcurrencyLimiter;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.HashSet;
+import java.util.Queue;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
@@ -34,6 +39,7 @@ import java.util.function.Function;
  */
 public final class StoreView {
   private static final int LOOKUP_PAGE_SIZE = 32;
+  private static final int MAX_RANGES_PER_DIRECTORY = 64;
 
   private final ObjectStore store;
   private final Index index;
@@ -118,6 +124,60 @@ public final class StoreView {
       String prefix, Function<Map<String, Entry>, CompletableFuture<Boolean>> visitor) {
     return listPages(
         ListRequest.ofDirectory(prefix), page -> visitor.apply(getChildren(prefix, page)));
+  }
+
+  /**
+   * Returns those of {@code names} that the listing of {@code prefix} shows. It takes one request
+   * in a small directory, and at most about one for each name in a large one.
+   */
+  CompletableFuture<Map<String, Entry>> findChildren(
+      String prefix, List<String> names, ConcurrencyLimiter limiter) {
+    List<String> targets =
+        names.stream()
+            .flatMap(name -> DirectoryMarkers.getKeyForms(prefix + name).stream())
+            .toList();
+    int minRangeSize =
+        Math.max(
+            DirectoryMarkers.getKeyForms(prefix).size(), targets.size() / MAX_RANGES_PER_DIRECTORY);
+    long since = index.getLatestTimestamp();
+    Queue<ListPage> matches = new ConcurrentLinkedQueue<>();
+    CompletableFuture<List<ListPage>> filtered =
+        new SparseListing(
+                request -> limiter.run(() -> store.listObjects(request)),
+                coveredCount -> Math.max(minRangeSize, coveredCount),
+                (page, remaining) ->
+                    matches.add(
+                        new ListPage(
+                            page.objects().stream()
+                                .filter(object -> remaining.contains(object.key()))
+                                .toList(),
+                            page.commonPrefixes().stream().filter(remaining::contains).toList(),
+                            null)))
+            .visitTargets(prefix, targets)
+            .thenCompose(
+                unused ->
+                    Futures.mapAll(
+                        matches,
+                        page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)));
+    return Futures.recover(
+            filtered,
+            ObjectStoreException.class,
+            failure -> CompletableFuture.failedFuture(toRequestException(failure)))
+        .thenApply(
+            pages -> {
+              Map<String, Entry> children = new LinkedHashMap<>();
+              for (ListPage page : pages) {
+                getChildren(prefix, page)
+                    .forEach(
+                        (name, entry) ->
+                            children.merge(
+                                name,
+                                entry,
+                                (first, second) -> first.hasDirectory() ? first : second));
+              }
+              children.keySet().retainAll(new HashSet<>(names));
+              return children;
+            });
   }
 
   /** Looks a key up by LIST, because the store may cache the 404 of a HEAD. */

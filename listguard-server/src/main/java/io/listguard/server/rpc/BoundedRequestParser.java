@@ -1,6 +1,12 @@
 package io.listguard.server.rpc;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Comparators;
+import io.listguard.common.Scheduler;
+import io.listguard.common.Futures;
+import java.util.function.Supplier;
+import java.time.Duration;
+import io.listguard.server.index.common.MemoryBudget;
+
 import com.google.protobuf.AbstractParser;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -16,20 +22,22 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Request;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
- * Refuses a request that would decode to too many objects, alone or with those in flight. Its
- * length does not bound that well enough: an empty nested message has 2 bytes on the wire and about
- * 40 on the heap.
+ * Charges each request to the node's {@link MemoryBudget} before it is decoded, for itself and its
+ * plan. Its length does not bound that well enough: an empty nested message has 2 bytes on the wire
+ * and about 40 on the heap. A large request waits in encoded form, and is decoded on the scheduler.
  */
 public final class BoundedRequestParser extends AbstractParser<Request>
     implements BudgetedParser<Request> {
   /** Enough for the largest batch of renames. */
   private static final int MAX_OBJECT_COUNT = 2_000_000;
 
-  private static final int HEAP_BYTES_PER_OBJECT = 200;
+  // Fitted to batches of renames (journal/981-memory-budget.md).
+  private static final int HEAP_BYTES_PER_OBJECT = 250;
+  private static final int HEAP_BYTES_PER_PATH_NAME = 50;
+  private static final int HEAP_BYTES_PER_WIRE_BYTE = 5;
 
   /**
    * The overhead that {@code RpcLimits.maxInFlightBytes} counts for each call bounds shorter
@@ -37,61 +45,112 @@ public final class BoundedRequestParser extends AbstractParser<Request>
    */
   private static final int MIN_COUNTED_BYTES = 64;
 
+  /** Well below the time for which a request id is accepted. */
+  private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(30);
+
   private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
 
-  private final long maxObjectCount;
-  private final long maxInFlightObjectCount;
-  private final AtomicLong inFlightObjectCount = new AtomicLong();
+  private final Scheduler scheduler;
+  private final MemoryBudget budget;
 
-  public BoundedRequestParser(long heapBytes) {
-    maxObjectCount = Math.min(MAX_OBJECT_COUNT, heapBytes / HEAP_BYTES_PER_OBJECT);
-    // Small requests must fit beside the largest one.
-    maxInFlightObjectCount = heapBytes / HEAP_BYTES_PER_OBJECT * 5 / 4;
+  public BoundedRequestParser(Scheduler scheduler, MemoryBudget budget) {
+    this.scheduler = scheduler;
+    this.budget = budget;
   }
 
   @Override
   public <T> CompletableFuture<T> parseAndRun(
       byte[] bytes, Function<Request, CompletableFuture<T>> action)
       throws InvalidProtocolBufferException {
-    long objectCount = bytes.length < MIN_COUNTED_BYTES ? 0 : countWithinLimit(bytes);
-    boolean started = false;
-    try {
-      if (inFlightObjectCount.addAndGet(objectCount) > maxInFlightObjectCount) {
-        throw new RequestException(
-            ErrorCode.OVERLOADED,
-            "The requests in flight would have more than "
-                + maxInFlightObjectCount
-                + " strings and nested messages; retry later");
-      }
-      CompletableFuture<T> result = action.apply(PARSER.parseFrom(bytes));
-      started = true;
-      return result.whenComplete((value, failure) -> inFlightObjectCount.addAndGet(-objectCount));
-    } finally {
-      if (!started) {
-        inFlightObjectCount.addAndGet(-objectCount);
-      }
+    if (bytes.length < MIN_COUNTED_BYTES) {
+      return action.apply(PARSER.parseFrom(bytes));
     }
+    long heapBytes = estimateHeapBytes(bytes);
+    MemoryBudget.Account small = budget.admitIfSmall(heapBytes);
+    if (small != null) {
+      return runWithAccount(small, () -> action.apply(decodeRequest(bytes)));
+    }
+    long startNanos = scheduler.nanoTime();
+    // Most of the time is left for the work after the admission.
+    Duration timeout = Comparators.min(readWaitTimeout(bytes).dividedBy(4), MAX_MEMORY_WAIT);
+    return budget
+        .awaitAdmission(heapBytes, timeout)
+        .thenCompose(
+            account ->
+                runWithAccount(
+                    account, () -> action.apply(deductWait(decodeRequest(bytes), startNanos))));
+  }
+
+  private static <T> CompletableFuture<T> runWithAccount(
+      MemoryBudget.Account account, Supplier<CompletableFuture<T>> action) {
+    return Futures.call(action).whenComplete((value, failure) -> account.close());
+  }
+
+  private static Request decodeRequest(byte[] bytes) {
+    try {
+      return PARSER.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "Malformed request: " + e.getMessage());
+    }
+  }
+
+  private Request deductWait(Request request, long startNanos) {
+    int waitMillis = (int) Duration.ofNanos(scheduler.nanoTime() - startNanos).toMillis();
+    Request.Builder adjusted = request.toBuilder();
+    if (request.hasQueueTimeoutMillis()) {
+      adjusted.setQueueTimeoutMillis(Math.max(0, request.getQueueTimeoutMillis() - waitMillis));
+    }
+    if (request.hasReplyTimeoutMillis()) {
+      adjusted.setReplyTimeoutMillis(Math.max(0, request.getReplyTimeoutMillis() - waitMillis));
+    }
+    return adjusted.build();
+  }
+
+  private static Duration readWaitTimeout(byte[] bytes) throws InvalidProtocolBufferException {
+    Request.Builder header = Request.newBuilder();
+    try {
+      CodedInputStream input = CodedInputStream.newInstance(bytes);
+      while (!input.isAtEnd()) {
+        int tag = input.readTag();
+        if (WireFormat.getTagFieldNumber(tag) == Request.QUEUE_TIMEOUT_MILLIS_FIELD_NUMBER
+            && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
+          header.setQueueTimeoutMillis(Math.max(0, input.readInt32()));
+        } else {
+          input.skipField(tag);
+        }
+      }
+    } catch (IOException e) {
+      throw new InvalidProtocolBufferException(e);
+    }
+    return AdmissionControl.getWaitTimeout(header.build());
   }
 
   @Override
   public Request parseFrom(byte[] bytes) throws InvalidProtocolBufferException {
-    countWithinLimit(bytes);
+    budget.checkRequestSize(estimateHeapBytes(bytes));
     return PARSER.parseFrom(bytes);
   }
 
-  @CanIgnoreReturnValue
-  private long countWithinLimit(byte[] bytes) throws InvalidProtocolBufferException {
+  private static long estimateHeapBytes(byte[] bytes) throws InvalidProtocolBufferException {
+    long objectCount;
     try {
-      long objectCount = countObjects(CodedInputStream.newInstance(bytes), Request.getDescriptor());
-      if (objectCount > maxObjectCount) {
-        throw new RequestException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "The request has more than " + maxObjectCount + " strings and nested messages");
-      }
-      return objectCount;
+      objectCount = countObjects(CodedInputStream.newInstance(bytes), Request.getDescriptor());
     } catch (IOException e) {
       throw new InvalidProtocolBufferException(e);
     }
+    if (objectCount > MAX_OBJECT_COUNT) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The request has more than " + MAX_OBJECT_COUNT + " strings and nested messages");
+    }
+    long slashCount = 0;
+    for (byte value : bytes) {
+      slashCount += value == '/' ? 1 : 0;
+    }
+    return objectCount * HEAP_BYTES_PER_OBJECT
+        + slashCount * HEAP_BYTES_PER_PATH_NAME
+        + (long) bytes.length * HEAP_BYTES_PER_WIRE_BYTE;
   }
 
   /** No request type is recursive, so the schema bounds the depth. */

@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import com.google.common.reflect.Reflection;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectHead;
@@ -41,6 +43,8 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
   /** The length of each object, which is also its ETag. */
   final NavigableMap<String, Long> bucket = new TreeMap<>(Rows::compareText);
 
+  final MemoryBudget budget = new MemoryBudget(world, 1 << 30);
+
   int storeRequestCount;
 
   ListingFixture(long seed, int splitThreshold, long cacheBytes, long pageBytes) {
@@ -58,7 +62,7 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
               Index index = transactions.getIndex();
               var namespace = new NamespaceService(scheduler, index, store, this);
               return new Services(
-                  index, namespace, new ListingService(scheduler, namespace, config));
+                  index, namespace, new ListingService(scheduler, namespace, config, budget));
             });
   }
 

@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import static io.listguard.server.listing.ListingFixture.decodeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -483,5 +485,24 @@ class ListingServiceTest {
 
   private void commitWrites(Consumer<Transaction> writes) {
     fixture.awaitCall(node -> ListingFixture.commitWrites(node, writes));
+  }
+
+  @Test
+  void largeMergedListingIsRefusedWhileBatchesHoldTheMemory() {
+    for (int i = 0; i < 1500; i++) {
+      fixture.bucket.put("old/" + formatName(i), 1L);
+    }
+    request.setPath("/old");
+    List<MemoryBudget.Account> accounts = new ArrayList<>();
+    accounts.add(
+        fixture.world.await(fixture.budget.awaitAdmission(1 << 29, Duration.ofMinutes(1))));
+    for (MemoryBudget.Account small; (small = fixture.budget.admitIfSmall(100_000)) != null; ) {
+      accounts.add(small);
+    }
+
+    assertThatThrownBy(() -> listOnNode(0)).hasMessageContaining("memory budget");
+    accounts.forEach(MemoryBudget.Account::close);
+    assertThat(decodeEntries(listOnNode(0))).hasSize(1500);
+    assertThat(fixture.budget.getUsedBytes()).isZero();
   }
 }

@@ -1,5 +1,7 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.server.index.common.MemoryBudget;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -157,7 +159,10 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
         new ListingConfig(
             INCARNATION, SimulatedCluster.HISTORY_RETENTION, 1 << 20, 1_000_000, 8 << 20);
     return new Services(
-        namespace, new ListingService(scheduler, namespace, listingConfig), reconciler);
+        namespace,
+        new ListingService(
+            scheduler, namespace, listingConfig, new MemoryBudget(scheduler, 2L << 30)),
+        reconciler);
   }
 
   private <T> CompletableFuture<T> delayReply(Scheduler scheduler, String methodName, T reply) {

@@ -1,5 +1,9 @@
 package io.listguard.server.rpc;
 
+import io.listguard.server.index.common.MemoryBudget;
+import io.listguard.common.SimulatedScheduler;
+import java.time.Duration;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +23,12 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class BoundedRequestParserTest {
+  private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
+
+  private BoundedRequestParser createParser(long heapBytes) {
+    return new BoundedRequestParser(scheduler, new MemoryBudget(scheduler, heapBytes));
+  }
+
   private static Request createBatch(int renameCount) {
     var target =
         Target.newBuilder()
@@ -36,28 +46,36 @@ class BoundedRequestParserTest {
 
   @Test
   void theLargestBatchIsAcceptedWithAHeapOfOneGibibyte() throws IOException {
-    Request parsed =
-        new BoundedRequestParser(1 << 30).parseFrom(createBatch(250_000).toByteArray());
+    Request parsed = createParser(1 << 30).parseFrom(createBatch(250_000).toByteArray());
     assertThat(parsed.getMutation().getBatch().getRenamesCount()).isEqualTo(250_000);
   }
 
   @Test
   void concurrentRequestsShareOneLimit() throws IOException {
-    var parser = new BoundedRequestParser(1 << 20);
-    byte[] batch = createBatch(700).toByteArray();
+    var parser = createParser(4 << 20);
+    byte[] batch = createBatch(700).toBuilder().setQueueTimeoutMillis(40_000).build().toByteArray();
     var firstReply = new CompletableFuture<Void>();
     assertThat(parser.parseAndRun(batch, request -> firstReply)).isNotDone();
 
-    assertThatThrownBy(() -> parser.parseAndRun(batch, CompletableFuture::completedFuture).join())
+    var refused = parser.parseAndRun(batch, CompletableFuture::completedFuture);
+    scheduler.runFor(Duration.ofSeconds(11));
+    assertThatThrownBy(() -> refused.getNow(null))
+        .cause()
         .isInstanceOfSatisfying(
             RequestException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+
+    var waiting = parser.parseAndRun(batch, CompletableFuture::completedFuture);
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(waiting).isNotDone();
     assertThat(
             parser.parseAndRun(createBatch(10).toByteArray(), CompletableFuture::completedFuture))
         .isCompleted();
 
     firstReply.completeExceptionally(new IllegalStateException());
-    assertThat(parser.parseAndRun(batch, CompletableFuture::completedFuture)).isCompleted();
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(waiting)
+        .isCompletedWithValueMatching(request -> request.getQueueTimeoutMillis() <= 35_000);
   }
 
   @Property(seed = "1")
@@ -67,7 +85,7 @@ class BoundedRequestParserTest {
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
     }
     try {
-      Request parsed = new BoundedRequestParser(4000).parseFrom(bytes);
+      Request parsed = createParser(4000).parseFrom(bytes);
       assertThat(parsed.getMutation().getBatch().getRenamesCount()).isLessThan(20);
     } catch (RequestException e) {
       assertThat(e.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);

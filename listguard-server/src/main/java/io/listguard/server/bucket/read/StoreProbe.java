@@ -1,8 +1,9 @@
 package io.listguard.server.bucket.read;
 
+import io.listguard.server.namespace.SparseListing;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
@@ -16,16 +17,11 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.index.format.Rows;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,9 +31,6 @@ import java.util.function.Function;
 /** Checks many keys with few LIST requests, skipping the ranges between them. */
 public record StoreProbe(
     Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter, KeySightings sightings) {
-
-  /** A page has this many keys for each target that the previous page covered. */
-  private static final int KEYS_PER_TARGET = 32;
 
   /** After a page with so few targets, the others are listed in concurrent ranges. */
   private static final int MAX_SPARSE_TARGETS_PER_PAGE = 16;
@@ -137,81 +130,25 @@ public record StoreProbe(
 
   /** Looks for {@code targets}: keys and common prefixes in the listing of {@code prefix}. */
   public CompletableFuture<Observation> observeKeys(String prefix, Collection<String> targets) {
-    NavigableSet<String> remaining = new TreeSet<>(Rows::compareText);
-    targets.stream().filter(StoreProbe::isWithinKeyLimit).forEach(remaining::add);
     var observation = new Observation(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
-    if (remaining.isEmpty()) {
-      return completedFuture(observation);
-    }
-    String shared = Strings.commonPrefix(remaining.first(), remaining.last());
-    boolean endsInChildPrefix = shared.length() > prefix.length() && shared.endsWith("/");
-    ListRequest first =
-        ListRequest.ofDirectory(endsInChildPrefix ? dropLastCharacter(shared) : shared);
-    return observeRange(first.withMaxKeys(getPageSize(remaining.size())), remaining, observation)
+    return new SparseListing(
+            this::listPage,
+            coveredCount ->
+                coveredCount <= MAX_SPARSE_TARGETS_PER_PAGE
+                    ? MAX_SEQUENTIAL_TARGETS
+                    : Integer.MAX_VALUE,
+            (page, remaining) -> {
+              page.objects().stream()
+                  .filter(object -> remaining.contains(object.key()))
+                  .forEach(object -> observation.objects().put(object.key(), object));
+              page.commonPrefixes().stream()
+                  .filter(remaining::contains)
+                  .forEach(observation.prefixes()::add);
+              page.streamKeys()
+                  .filter(key -> !remaining.contains(key))
+                  .forEach(sightings::addSibling);
+            })
+        .visitTargets(prefix, targets)
         .thenApply(unused -> observation);
-  }
-
-  /** Adds to {@code observation} what the store shows of {@code remaining}, which it consumes. */
-  private CompletableFuture<Void> observeRange(
-      ListRequest first, NavigableSet<String> remaining, Observation observation) {
-    List<CompletableFuture<Void>> forks = new ArrayList<>();
-    Queue<ListRequest> next = new ArrayDeque<>();
-    next.add(skipTo(first, remaining.first()));
-    return Futures.repeatWhile(
-            () ->
-                listPage(next.remove())
-                    .thenApply(
-                        page -> {
-                          page.objects().stream()
-                              .filter(object -> remaining.contains(object.key()))
-                              .forEach(object -> observation.objects().put(object.key(), object));
-                          page.commonPrefixes().stream()
-                              .filter(remaining::contains)
-                              .forEach(observation.prefixes()::add);
-                          page.streamKeys()
-                              .filter(key -> !remaining.contains(key))
-                              .forEach(sightings::addSibling);
-                          String lastKey = getLastKey(page);
-                          Set<String> covered = remaining.headSet(lastKey, true);
-                          ListRequest request = first.withMaxKeys(getPageSize(covered.size()));
-                          boolean sparse = covered.size() <= MAX_SPARSE_TARGETS_PER_PAGE;
-                          covered.clear();
-                          if (remaining.isEmpty() || page.nextContinuationToken() == null) {
-                            return false;
-                          }
-                          while (sparse && remaining.size() > MAX_SEQUENTIAL_TARGETS) {
-                            forks.add(
-                                observeRange(request, removeLastTargets(remaining), observation));
-                          }
-                          ListRequest skipping = skipTo(request, remaining.first());
-                          return next.add(
-                              Rows.compareText(skipping.startAfter(), lastKey) > 0
-                                      && !lastKey.isEmpty()
-                                  ? skipping
-                                  : request.withContinuationToken(page.nextContinuationToken()));
-                        }))
-        .thenCompose(unused -> Futures.runAll(forks, fork -> fork));
-  }
-
-  private static NavigableSet<String> removeLastTargets(NavigableSet<String> targets) {
-    NavigableSet<String> removed = new TreeSet<>(Rows::compareText);
-    while (removed.size() < MAX_SEQUENTIAL_TARGETS) {
-      removed.add(targets.pollLast());
-    }
-    return removed;
-  }
-
-  private static int getPageSize(int targetCount) {
-    return targetCount == 0
-        ? ObjectStore.MAX_KEYS_PER_REQUEST
-        : Math.min(targetCount * KEYS_PER_TARGET, ObjectStore.MAX_KEYS_PER_REQUEST);
-  }
-
-  private static ListRequest skipTo(ListRequest request, String target) {
-    return request.withStartAfter(dropLastCharacter(target));
-  }
-
-  private static String dropLastCharacter(String text) {
-    return text.substring(0, text.offsetByCodePoints(text.length(), -1));
   }
 }

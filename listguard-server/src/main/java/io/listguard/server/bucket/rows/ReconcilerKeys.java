@@ -45,7 +45,7 @@ public record ReconcilerKeys(int partitionCount) {
 
   /** Returns the object keys and the common prefix that make the name of {@code key} visible. */
   public static List<String> getKeyForms(String key) {
-    return List.of(key, key + "/", key + DirectoryMarkers.LEGACY_SUFFIX);
+    return DirectoryMarkers.getKeyForms(key);
   }
 
   public List<Integer> getPartitions() {

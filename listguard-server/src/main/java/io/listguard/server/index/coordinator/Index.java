@@ -1,5 +1,7 @@
 package io.listguard.server.index.coordinator;
 
+import io.listguard.common.Scheduler;
+
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
@@ -68,6 +70,10 @@ public final class Index {
     this.splitter =
         new DirectorySplitter(
             partitions.getScheduler(), config, timestamps, committer, directories);
+  }
+
+  public Scheduler getScheduler() {
+    return partitions.getScheduler();
   }
 
   public int getPartitionCount() {
