@@ -1,5 +1,7 @@
 package io.listguard.cli;
 
+import io.listguard.client.DirectoryTimes;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
@@ -49,7 +51,10 @@ final class ListCommand extends ClientCommand {
   private static String formatAttributes(ListingEntry entry) {
     return "%s %13s "
         .formatted(
-            Instant.ofEpochMilli(entry.modificationTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
+            Instant.ofEpochMilli(
+                    DirectoryTimes.getShownTimeMillis(
+                        entry.isDirectory(), entry.modificationTimeMillis()))
+                .truncatedTo(ChronoUnit.SECONDS),
             entry.isDirectory() ? "-" : entry.length());
   }
 

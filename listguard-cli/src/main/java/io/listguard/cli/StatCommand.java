@@ -1,5 +1,7 @@
 package io.listguard.cli;
 
+import io.listguard.client.DirectoryTimes;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -50,6 +52,10 @@ final class StatCommand extends ClientCommand {
         .put("path", path)
         .put("type", isDirectory ? "directory" : "file")
         .put("length", length)
-        .put("modification_time", Instant.ofEpochMilli(modificationTimeMillis).toString());
+        .put(
+            "modification_time",
+            Instant.ofEpochMilli(
+                    DirectoryTimes.getShownTimeMillis(isDirectory, modificationTimeMillis))
+                .toString());
   }
 }

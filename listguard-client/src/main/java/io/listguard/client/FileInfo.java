@@ -11,6 +11,8 @@ import java.util.Map;
  * What the index knows of a file or directory. It may lack the content type and user metadata of a
  * file that was written directly to the store, which {@link OpenFile#readMetadata} returns.
  *
+ * @param modificationTimeMillis for a directory, when a client created it, or 0 if it was found in
+ *     the store. See {@link DirectoryTimes}.
  * @param etag without quotes. It never changes, and is empty for a directory.
  * @param contentType empty if none was given
  */

@@ -1,5 +1,7 @@
 package io.listguard.hadoop;
 
+import io.listguard.client.DirectoryTimes;
+
 import com.google.common.collect.Iterators;
 import io.listguard.client.FileInfo;
 import io.listguard.client.listing.Listing;
@@ -29,7 +31,16 @@ record StatusFactory(String owner, long blockSize) {
   private FileStatus createStatus(Path path, boolean isDirectory, long length, long timeMillis) {
     FsPermission permission = isDirectory ? DIRECTORY_PERMISSION : FILE_PERMISSION;
     return new FileStatus(
-        length, isDirectory, 1, blockSize, timeMillis, 0, permission, owner, owner, path);
+        length,
+        isDirectory,
+        1,
+        blockSize,
+        DirectoryTimes.getShownTimeMillis(isDirectory, timeMillis),
+        0,
+        permission,
+        owner,
+        owner,
+        path);
   }
 
   /** Decodes each block when its first entry is requested. */

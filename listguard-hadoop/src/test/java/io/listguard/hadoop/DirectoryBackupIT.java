@@ -16,16 +16,21 @@ class DirectoryBackupIT {
     ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
     var table = new Path(SharedCluster.getUri() + SharedCluster.createUniquePath() + "/table");
     touch(fileSystem, new Path(table, "old"));
-    long creationTimeMillis = fileSystem.getFileStatus(table).getModificationTime();
+    long creationTimeMillis = getCreationTimeMillis(fileSystem, table);
     var backup = new DirectoryBackup(fileSystem, table, "job-id");
     backup.moveOldFiles();
     touch(fileSystem, new Path(table, "day=1/part-job-id"));
 
     backup.restoreOldFiles();
 
-    assertThat(fileSystem.getFileStatus(table).getModificationTime()).isEqualTo(creationTimeMillis);
+    assertThat(getCreationTimeMillis(fileSystem, table)).isEqualTo(creationTimeMillis);
     assertThat(fileSystem.listStatus(table))
         .extracting(FileStatus::getPath)
         .containsExactly(new Path(table, "old"));
+  }
+
+  private static long getCreationTimeMillis(ListGuardFileSystem fileSystem, Path directory)
+      throws IOException {
+    return fileSystem.getClient().lookup(directory.toUri().getPath()).modificationTimeMillis();
   }
 }

@@ -1,5 +1,10 @@
 package io.listguard.hadoop;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.listguard.client.FileInfo;
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,5 +41,23 @@ class StatusFactoryTest {
         statuses[index].setPath(directory);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000})
+  void onlyADirectoryHasTheCurrentTime(long storedMillis) {
+    var factory = new StatusFactory("owner", 1);
+    var path = new Path("/a");
+    long startMillis = System.currentTimeMillis();
+    assertThat(
+            factory
+                .createStatus(path, new FileInfo("/a", true, 0, storedMillis, "", "", Map.of()))
+                .getModificationTime())
+        .isBetween(startMillis, System.currentTimeMillis());
+    assertThat(
+            factory
+                .createStatus(path, new FileInfo("/a", false, 0, storedMillis, "", "", Map.of()))
+                .getModificationTime())
+        .isEqualTo(storedMillis);
   }
 }
