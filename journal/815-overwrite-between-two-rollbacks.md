@@ -1,8 +1,11 @@
 # An overwrite between two renames back stays hidden
 
-ID: review-l 2, open. Found by an independent tester (a model).
+ID: review-l 2, fixed. Found by an independent tester (a model).
 
 - **Symptom.** A file was renamed away and back, overwritten at its key by its producer, and renamed away and back again, all within L. It kept its earlier bytes (P28).
 - **Cause, by reading.** `KeyAbsence` joins several absences into one interval, which covers the time that the file spent at its key.
-- **Not tried,** for lack of time. An entry would have to keep each interval.
-- **Test.** `FallbackCopyTest.overwriteBetweenTwoRollbacksIsFollowed` is expected to fail.
+- **Fix.** `KeyAbsence` has the stays at the key inside its interval. The last one runs from the last return to the last departure, which the entry and its directories already had.
+  A rename of the file stores up to 8 in its entry.
+- **What remains.** A directory records only its last departure. So after three round trips of a directory within L, a write between the first two still counts as made in an absence.
+- **Wrong guess.** That the new cases in imported directories showed a second cause. There a rename back returns at once, so the test's write was concurrent with it.
+- **Test.** `FallbackCopyTest.overwriteBetweenTwoRollbacksIsFollowed` failed before the fix.
