@@ -12,7 +12,6 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.FallbackObject;
 import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.LookupRequest;
 import io.listguard.protocol.wire.MutationGuard;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -247,16 +245,24 @@ final class NamespaceClient {
         .handle((reply, failure) -> null);
   }
 
+  /** Returns whether the object at the key of {@code path} is known to be deleted. Never fails. */
+  CompletableFuture<Boolean> isObjectMissing(NamespacePath path) {
+    var request = OverlayRequest.newBuilder().setCheckMissingObject(path.toString());
+    return sender
+        .send(Request.newBuilder().setOverlay(request))
+        .handle(
+            (reply, failure) -> failure == null && reply.message().getOverlay().getObjectMissing());
+  }
+
   /** Asks the index for a fallback copy of the version in {@code request}. Never fails. */
-  CompletableFuture<Optional<FallbackObject>> findFallback(FallbackRequest request) {
+  CompletableFuture<OverlayResponse> findFallback(FallbackRequest request) {
     return sender
         .send(Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setFindFallback(request)))
-        .thenApply(
-            reply ->
-                Optional.of(reply.message().getOverlay())
-                    .filter(OverlayResponse::hasFallbackObject)
-                    .map(OverlayResponse::getFallbackObject))
-        .exceptionally(failure -> Optional.empty());
+        .handle(
+            (reply, failure) ->
+                failure == null
+                    ? reply.message().getOverlay()
+                    : OverlayResponse.getDefaultInstance());
   }
 
   /**

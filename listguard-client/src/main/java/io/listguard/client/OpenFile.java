@@ -1,5 +1,7 @@
 package io.listguard.client;
 
+import io.listguard.protocol.wire.FallbackObject;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
@@ -47,6 +49,9 @@ public final class OpenFile {
   private final NamespacePath path;
   private final FileInfo info;
   private volatile FileEntry location;
+
+  /** Whether the index has reported that a direct overwrite replaced this version. */
+  private volatile boolean superseded;
 
   OpenFile(Context context, NamespacePath path, Entry entry) {
     if (!entry.hasFile()) {
@@ -207,13 +212,19 @@ public final class OpenFile {
                 .setFileEtag(ofCopy ? file.getEtag() : "")
                 .build())
         .thenApply(
-            found ->
-                found.map(
-                    copy ->
-                        file.toBuilder()
-                            .setObjectKey(copy.getObjectKey())
-                            .setObjectEtag(copy.getObjectEtag())
-                            .build()));
+            response -> {
+              if (response.getSuperseded()) {
+                superseded = true;
+              }
+              FallbackObject copy = response.getFallbackObject();
+              return superseded || !response.hasFallbackObject()
+                  ? Optional.empty()
+                  : Optional.of(
+                      file.toBuilder()
+                          .setObjectKey(copy.getObjectKey())
+                          .setObjectEtag(copy.getObjectEtag())
+                          .build());
+            });
   }
 
   private static boolean isStaged(FileEntry file) {
@@ -249,14 +260,35 @@ public final class OpenFile {
           if (!isMovedOrLagging(failure) || context.scheduler().nanoTime() - deadline >= 0) {
             throw failure;
           }
-          boolean overwritten =
-              failure.getKind() != ObjectStoreException.Kind.NOT_FOUND
-                  && tried.getObjectKey().equals(path.toKey());
-          return (overwritten ? context.namespace().refreshFile(path) : completedFuture(null))
-              .thenCompose(unused -> context.namespace().lookup(path))
-              .thenCompose(entry -> relocate(entry, tried, attempt))
+          return reportFailedRead(tried, failure)
+              .thenCompose(
+                  missing ->
+                      context
+                          .namespace()
+                          .lookup(path)
+                          .thenCompose(
+                              entry -> {
+                                if (missing && entry.getFile().equals(tried)) {
+                                  throw new RequestException(
+                                      ErrorCode.NOT_FOUND,
+                                      "The object of %s was deleted directly from the bucket, for example by a lifecycle rule"
+                                          .formatted(path));
+                                }
+                                return relocate(entry, tried, attempt);
+                              }))
               .thenCompose(unused -> accessObject(request, attempt + 1, deadline));
         });
+  }
+
+  /** Lets the index follow a direct change, and returns whether that was a delete. */
+  private CompletableFuture<Boolean> reportFailedRead(
+      FileEntry tried, ObjectStoreException failure) {
+    if (!isAtPath(tried)) {
+      return completedFuture(false);
+    }
+    return failure.getKind() == ObjectStoreException.Kind.NOT_FOUND
+        ? context.namespace().isObjectMissing(path)
+        : context.namespace().refreshFile(path).thenApply(unused -> false);
   }
 
   private static boolean isMovedOrLagging(ObjectStoreException failure) {

@@ -27,15 +27,17 @@ class ResponseReader<T> implements HttpConnectionPool.ResponseListener {
       Pattern.compile("ExpiredToken|InvalidToken|TokenRefreshRequired|InvalidAccessKeyId");
 
   /** The codes of a 400 or 409 whose request was damaged in transit or met a concurrent one. */
-private static final Pattern TRANSIENT_ERRORS = Pattern.compile(
- "RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch"
- + "|OperationAborted|ConditionalRequestConflict|PriorRequestNotComplete");
+  private static final Pattern TRANSIENT_ERRORS =
+      Pattern.compile(
+          "RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch"
+              + "|OperationAborted|ConditionalRequestConflict|PriorRequestNotComplete");
 
-/** The key management service's code follows a prefix, or is in the message. */
-private static final Pattern THROTTLING_ERRORS = Pattern.compile(
- "ThrottlingException|^(Throttl|RequestThrottled|SlowDown|RequestLimitExceeded|TooManyRequests)");
+  /** The key management service's code follows a prefix, or is in the message. */
+  private static final Pattern THROTTLING_ERRORS =
+      Pattern.compile(
+          "ThrottlingException|^(Throttl|RequestThrottled|SlowDown|RequestLimitExceeded|TooManyRequests)");
 
-final S3Request request;
+  final S3Request request;
   final CompletableFuture<T> result = new CompletableFuture<>();
   private final BiFunction<HttpHeaders, byte[], T> parser;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -99,11 +101,12 @@ final S3Request request;
     Kind kind =
         switch (status) {
           case 304, 412 -> Kind.PRECONDITION_FAILED;
-case 400 -> classifyBadRequest(error);
+          case 400 -> classifyBadRequest(error);
           case 403 -> classifyDenial(error);
           case 404 -> classifyAbsence(error);
           case 408 -> getFaultKind(); // A proxy may have forwarded the request.
-case 409 -> TRANSIENT_ERRORS.matcher(error).lookingAt() ? Kind.UNAVAILABLE : Kind.REJECTED;
+          case 409 ->
+              TRANSIENT_ERRORS.matcher(error).lookingAt() ? Kind.UNAVAILABLE : Kind.REJECTED;
           case 416 -> Kind.INVALID_RANGE;
           case 429, 503 -> Kind.THROTTLED;
           case 501 -> Kind.UNSUPPORTED;
@@ -117,7 +120,7 @@ case 409 -> TRANSIENT_ERRORS.matcher(error).lookingAt() ? Kind.UNAVAILABLE : Kin
       return Kind.UNAVAILABLE;
     }
     if (THROTTLING_ERRORS.matcher(error).find()) {
- return Kind.THROTTLED;
+      return Kind.THROTTLED;
     }
     return request.isConditionalMutation() ? Kind.UNSUPPORTED : Kind.REJECTED;
   }
@@ -134,7 +137,9 @@ case 409 -> TRANSIENT_ERRORS.matcher(error).lookingAt() ? Kind.UNAVAILABLE : Kin
   }
 
   private Kind classifyDenial(String error) {
-if (THROTTLING_ERRORS.matcher(error).lookingAt()) { return Kind.THROTTLED; }
+    if (THROTTLING_ERRORS.matcher(error).lookingAt()) {
+      return Kind.THROTTLED;
+    }
     if (error.startsWith("RequestTimeTooSkewed")
         || error.matches("(?s).*not (yet valid|valid yet).*")) {
       return Kind.UNAVAILABLE; // The next attempt is signed with the store's time.

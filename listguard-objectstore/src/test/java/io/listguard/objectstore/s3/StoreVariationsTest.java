@@ -1,4 +1,5 @@
 package io.listguard.objectstore.s3;
+
 import io.listguard.objectstore.WriteMode;
 import java.time.Duration;
 
@@ -206,17 +207,28 @@ class StoreVariationsTest {
     assertThat(S3Config.fromEnvironment(config.toEnvironment())).isEqualTo(config);
   }
 
-@ParameterizedTest
-@CsvSource({
-"400, RequestTimeout, UNAVAILABLE", "400, IncompleteBody, UNAVAILABLE", "400, BadDigest, UNAVAILABLE",
-"400, XAmzContentSHA256Mismatch, UNAVAILABLE", "400, SlowDown, THROTTLED", "400, KMS.ThrottlingException, THROTTLED",
-"403, RequestThrottled, THROTTLED", "408, RequestTimeout, OUTCOME_UNKNOWN", "409, OperationAborted, UNAVAILABLE",
-"409, ConditionalRequestConflict, UNAVAILABLE", "409, InvalidBucketState, REJECTED", "304, NotModified, PRECONDITION_FAILED",
-"400, InvalidArgument, UNSUPPORTED", "501, NotImplemented, UNSUPPORTED"})
-void errorOfAConditionalWriteIsClassifiedByItsCode(int status, String code, Kind expected) {
-server.handler = request -> Reply.ofError(status, code, "");
-assertThat(store.putObject("key", ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null, WriteMode.CREATE))
- .failsWithin(Duration.ofSeconds(30)).withThrowableThat().havingCause()
- .isInstanceOfSatisfying(ObjectStoreException.class, failure -> assertThat(failure.getKind()).isEqualTo(expected));
-}
+  @ParameterizedTest
+  @CsvSource({
+    "400, RequestTimeout, UNAVAILABLE", "400, IncompleteBody, UNAVAILABLE",
+        "400, BadDigest, UNAVAILABLE",
+    "400, XAmzContentSHA256Mismatch, UNAVAILABLE", "400, SlowDown, THROTTLED",
+        "400, KMS.ThrottlingException, THROTTLED",
+    "403, RequestThrottled, THROTTLED", "408, RequestTimeout, OUTCOME_UNKNOWN",
+        "409, OperationAborted, UNAVAILABLE",
+    "409, ConditionalRequestConflict, UNAVAILABLE", "409, InvalidBucketState, REJECTED",
+        "304, NotModified, PRECONDITION_FAILED",
+    "400, InvalidArgument, UNSUPPORTED", "501, NotImplemented, UNSUPPORTED"
+  })
+  void errorOfAConditionalWriteIsClassifiedByItsCode(int status, String code, Kind expected) {
+    server.handler = request -> Reply.ofError(status, code, "");
+    assertThat(
+            store.putObject(
+                "key", ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null, WriteMode.CREATE))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .havingCause()
+        .isInstanceOfSatisfying(
+            ObjectStoreException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(expected));
+  }
 }

@@ -162,7 +162,8 @@ public record StatusReport(String summary, List<Section> sections) {
             "Overdue",
             "Tombstones pruned",
             "Lag violations",
-            "Hidden objects"),
+            "Hidden objects",
+            "Missing objects"),
         status.getNodesList().stream()
             .filter(NodeStatus::hasReconciler)
             .map(StatusReport::describeBacklog)
@@ -182,7 +183,8 @@ public record StatusReport(String summary, List<Section> sections) {
         reconciler.getBacklogAgeSeconds() + "s",
         reconciler.getPrunedTombstoneCount(),
         reconciler.getLagViolationCount(),
-        reconciler.getHiddenObjectCount());
+        reconciler.getHiddenObjectCount(),
+        reconciler.getMissingObjectCount());
   }
 
   private static Section describeHotDirectories(ClusterStatus status) {

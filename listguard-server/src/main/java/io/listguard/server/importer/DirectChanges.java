@@ -1,5 +1,7 @@
 package io.listguard.server.importer;
 
+import io.listguard.protocol.wire.OverlayResponse;
+
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -68,8 +70,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: an entry changes only if its object is at a natural key, two reads disagree with
  * it, and its version is unchanged. The reads are a lag bound apart, unless the dates of the
  * objects give their order. No object is deleted. Lag past the bound can deceive both listings, so
- * an entry never changes to an older object, and an entry whose object the reconciler wrote is
- * reported instead of removed.
+ * an entry never changes to an older object, and an entry whose object the reconciler wrote within
+ * the retention of tombstones is reported instead of removed.
  */
 public record DirectChanges(
     ReconcilerConfig config,
@@ -145,7 +147,7 @@ public record DirectChanges(
             });
   }
 
-  private SlotTask createSuspectTask(Slot slot) {
+  SlotTask createSuspectTask(Slot slot) {
     return recorder
         .createSlotTask(config.getVisibilityDelay())
         .setSuspectVersion(slot.getVersion())
@@ -298,7 +300,9 @@ public record DirectChanges(
       StoreProbe.Observation observation,
       ChangeBatch changes) {
     Slot slot = view.getSlot(suspect.name());
-    boolean copied = slot.getEntry().getFile().getCopyEpochSecond() != 0;
+    long copySecond = slot.getEntry().getFile().getCopyEpochSecond();
+    boolean copied =
+        copySecond != 0 && !clock.isSettled(copySecond + config.tombstoneRetention().toSeconds());
     if (matchesEntry(object, slot)) {
       changes.deleteRow(suspect.row());
     } else if (slot.getVersion() != suspect.task().getSuspectVersion()
@@ -312,13 +316,18 @@ public record DirectChanges(
           recorder, changes, Problems.describeMissingObject(view.prefix() + suspect.name()));
     } else {
       changes.add(
-          suspect.row(),
+          suspect.row().address().partition(),
           transaction -> {
             suspect.row().delete(transaction);
             view.requireUnchanged(transaction, suspect.name());
             applyChange(transaction, view, suspect.name(), object);
             if (object == null && observation.contains(view.prefix() + suspect.name() + "/")) {
               repeatImport(transaction, view);
+            }
+          },
+          () -> {
+            if (object == null) {
+              monitor.reportMissingObject(view.prefix() + suspect.name());
             }
           });
     }
@@ -454,10 +463,10 @@ public record DirectChanges(
   }
 
   /** Returns another object with the bytes of the version that a reader has not found. */
-  public CompletableFuture<Optional<FallbackObject>> findFallbackObject(
+  public CompletableFuture<OverlayResponse.Builder> findFallbackObject(
       FallbackRequest request, PathResolver paths) {
     if (request.getReadsAttributes()) {
-      return findAttributeSource(request, paths).thenApply(DirectChanges::toFallbackObject);
+      return findAttributeSource(request, paths).thenApply(DirectChanges::toResponse);
     }
     if (request.getFileEtag().isEmpty()) {
       return findFallbackCopy(request, paths);
@@ -475,7 +484,11 @@ public record DirectChanges(
                       .setObjectEtag(etag.get())
                       .build();
               return findFallbackCopy(request.toBuilder().setObjectEtag(etag.get()).build(), paths)
-                  .thenApply(fallback -> Optional.of(fallback.orElse(copy)));
+                  .thenApply(
+                      response ->
+                          response.hasFallbackObject()
+                              ? response
+                              : OverlayResponse.newBuilder().setFallbackObject(copy));
             });
   }
 
@@ -484,7 +497,7 @@ public record DirectChanges(
    * overwrite preceded the rename, because the file then has the newer bytes. A write while the
    * file was away from its key is no such overwrite.
    */
-  private CompletableFuture<Optional<FallbackObject>> findFallbackCopy(
+  private CompletableFuture<OverlayResponse.Builder> findFallbackCopy(
       FallbackRequest request, PathResolver paths) {
     String key = request.getObjectKey();
     return new FallbackCopies(new RowFinder(probe.scheduler(), index, rowKeys))
@@ -496,44 +509,59 @@ public record DirectChanges(
         .thenCompose(
             found ->
                 found.isEmpty() || found.get().getCutoffEpochSecond() == 0
-                    ? CompletableFuture.completedFuture(found)
+                    ? CompletableFuture.completedFuture(toResponse(found))
                     : probe
                         .findObject(key)
                         .thenCompose(
                             shown ->
-                                shown.isPresent() && supersedes(shown.get(), found.get())
-                                    ? isWrittenInAbsence(shown.get(), request, paths)
-                                        .thenApply(absent -> found.filter(unused -> absent))
-                                    : CompletableFuture.completedFuture(found)))
-        .thenApply(DirectChanges::toFallbackObject);
+                                shown.isPresent() && hasLaterBytes(shown.get(), found.get())
+                                    ? supersedes(shown.get(), found.get(), request, paths)
+                                    : CompletableFuture.completedFuture(false))
+                        .thenApply(
+                            superseded ->
+                                superseded
+                                    ? OverlayResponse.newBuilder().setSuperseded(true)
+                                    : toResponse(found)));
   }
 
-  private CompletableFuture<Boolean> isWrittenInAbsence(
-      ObjectSummary object, FallbackRequest request, PathResolver paths) {
+  /** Returns whether {@code object} is a version of the file of which {@code copy} was made. */
+  private CompletableFuture<Boolean> supersedes(
+      ObjectSummary object, FallbackCopy copy, FallbackRequest request, PathResolver paths) {
+    long second = object.lastModified().getEpochSecond();
+    boolean precedesRename = second <= copy.getCutoffEpochSecond();
     return index
         .takeTimestamp()
         .thenCompose(timestamp -> paths.locate(NamespacePath.parse(request.getPath()), timestamp))
         .thenApply(
-            location ->
-                location instanceof Location.File file
-                    && file.slot().getEntry().getFile().getObjectKey().equals(object.key())
-                    && KeyAbsence.find(file.position(), file.slot().getEntry())
-                        .contains(object.lastModified().getEpochSecond()));
+            location -> {
+              if (!(location instanceof Location.File file
+                  && file.slot().getEntry().getFile().getObjectKey().equals(object.key()))) {
+                return precedesRename;
+              }
+              Entry entry = file.slot().getEntry();
+              long renameSecond = file.position().parent().getRenameSecond(entry);
+              // Without a rename, the entry may be that of another file at the old key.
+              boolean followsReturn =
+                  renameSecond != 0
+                      && (file.position().hasKey(object.key()) || second <= renameSecond);
+              return (precedesRename || followsReturn)
+                  && !KeyAbsence.find(file.position(), entry).contains(second);
+            });
   }
 
-  private static Optional<FallbackObject> toFallbackObject(Optional<FallbackCopy> found) {
-    return found.map(
+  private static OverlayResponse.Builder toResponse(Optional<FallbackCopy> found) {
+    var response = OverlayResponse.newBuilder();
+    found.ifPresent(
         copy ->
-            FallbackObject.newBuilder()
+            response
+                .getFallbackObjectBuilder()
                 .setObjectKey(copy.getStagingKey())
-                .setObjectEtag(copy.getStagingEtag())
-                .build());
+                .setObjectEtag(copy.getStagingEtag()));
+    return response;
   }
 
-  private static boolean supersedes(ObjectSummary object, FallbackCopy copy) {
-    return !object.etag().equals(copy.getSourceEtag())
-        && isLaterVersion(object, copy)
-        && object.lastModified().getEpochSecond() <= copy.getCutoffEpochSecond();
+  private static boolean hasLaterBytes(ObjectSummary object, FallbackCopy copy) {
+    return !object.etag().equals(copy.getSourceEtag()) && isLaterVersion(object, copy);
   }
 
   private static boolean isLaterVersion(ObjectSummary object, FallbackCopy copy) {

@@ -1,5 +1,7 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.server.importer.MissingObjectChecker;
+
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -106,6 +108,7 @@ public final class Reconciler implements AutoCloseable {
   private final StoreFilter filter;
   private final HiddenObjectRegistry hiddenObjects;
   private final DirectChanges directChanges;
+  private final MissingObjectChecker missingObjects;
   private final ConcurrencyLimiter directoryLimiter;
   private final IntPredicate isLeader;
   private final LeaseService leases;
@@ -150,6 +153,7 @@ public final class Reconciler implements AutoCloseable {
             monitor);
     directChanges =
         new DirectChanges(config, index, rowKeys, recorder, probe, clock, monitor, filter);
+    missingObjects = new MissingObjectChecker(directChanges, namespace.getPaths());
     directoryLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_DIRECTORIES);
     explainer = new Explainer(scheduler, config, index, rowFinder, probe);
     pageChecker =
@@ -473,10 +477,15 @@ public final class Reconciler implements AutoCloseable {
               .thenCompose(
                   unused -> importer.refreshFile(NamespacePath.parse(request.getRefreshFile())))
               .thenApply(unused -> response);
+      case CHECK_MISSING_OBJECT ->
+          checkBucketOwnership()
+              .thenCompose(
+                  unused ->
+                      missingObjects.checkFile(
+                          NamespacePath.parse(request.getCheckMissingObject())))
+              .thenApply(response::setObjectMissing);
       case FIND_FALLBACK ->
-          directChanges
-              .findFallbackObject(request.getFindFallback(), namespace.getPaths())
-              .thenApply(found -> found.map(response::setFallbackObject).orElse(response));
+          directChanges.findFallbackObject(request.getFindFallback(), namespace.getPaths());
       case GET_HIDDEN_OBJECTS ->
           hiddenObjects
               .reportHidden(NamespacePath.parse(request.getGetHiddenObjects()))

@@ -97,7 +97,8 @@ public final class Rights {
               : Right.RIGHT_ADMIN;
       case OVERLAY ->
           switch (request.getOverlay().getBodyCase()) {
-            case GET_BACKLOG, EXPLAIN, REFRESH_FILE, FIND_FALLBACK -> Right.RIGHT_READ;
+            case GET_BACKLOG, EXPLAIN, REFRESH_FILE, CHECK_MISSING_OBJECT, FIND_FALLBACK ->
+                Right.RIGHT_READ;
             case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
             case CHECK ->
                 request.getOverlay().getCheck().getSkipsEntries()
@@ -131,6 +132,7 @@ public final class Rights {
               switch (request.getOverlay().getBodyCase()) {
                 case GET_BACKLOG -> request.getOverlay().getGetBacklog();
                 case REFRESH_FILE -> request.getOverlay().getRefreshFile();
+                case CHECK_MISSING_OBJECT -> request.getOverlay().getCheckMissingObject();
                 case FIND_FALLBACK -> request.getOverlay().getFindFallback().getPath();
                 case EXPLAIN -> request.getOverlay().getExplain();
                 case CHECK -> request.getOverlay().getCheck().getPath();

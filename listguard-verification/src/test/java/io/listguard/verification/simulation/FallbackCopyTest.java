@@ -535,6 +535,13 @@ class FallbackCopyTest {
         .doesNotContainKey("job");
   }
 
+  /**
+   * A rename out of an imported directory returns while a direct write is still concurrent with it.
+   */
+  private void awaitEndOfConcurrency(boolean imported) {
+    world.runFor(Duration.ofSeconds(imported ? 3 : 0));
+  }
+
   private void renameAwayAndBack(String path, Runnable meanwhile) {
     renamePath(path, "/output");
     meanwhile.run();
@@ -645,12 +652,25 @@ class FallbackCopyTest {
         .containsEntry("job", "second");
   }
 
-  @Test
-  @KnownIssue(id = "review-l 2", failure = "bytes after two rollbacks")
-  void overwriteBetweenTwoRollbacksIsFollowed() {
-    renameAwayAndBack("/staging/day/part", () -> {});
+  @ParameterizedTest
+  @CsvSource({
+    "false, /staging/day/part, /staging/day/part, 1",
+    "true, /staging/day/part, /staging/day/part, 2",
+    "true, /staging, /staging, 1",
+    "true, /staging, /staging/day/part, 1",
+    "true, /staging/day/part, /staging, 1"
+  })
+  void overwriteBetweenTwoRollbacksIsFollowed(
+      boolean imported, String firstPath, String laterPath, int laterCount) {
+    if (imported) {
+      importRoot();
+    }
+    renameAwayAndBack(firstPath, () -> {});
+    awaitEndOfConcurrency(imported);
     changeOldKey(/* overwritten= */ true);
-    renameAwayAndBack("/staging/day/part", () -> {});
+    for (int i = 0; i < laterCount; i++) {
+      renameAwayAndBack(laterPath, () -> {});
+    }
     world.runFor(LAG.multipliedBy(16));
 
     assertThat(readFile(world.await(client.openAsync("/staging/day/part"))))
@@ -658,13 +678,28 @@ class FallbackCopyTest {
         .isEqualTo("second job");
   }
 
-  @Test
-  @KnownIssue(id = "review-l 3", failure = "bytes of the overwritten file")
-  void returnedFileServesNoBytesThatAnOverwriteHasReplaced() {
-    renameAwayAndBack("/staging/day/part", () -> {});
+  @ParameterizedTest
+  @CsvSource({
+    "false, /staging/day/part, 9, false",
+    "true, /staging/day/part, 0, false",
+    "true, /staging, 0, false",
+    "true, /staging, 9, false",
+    "true, /staging/day/part, 0, true",
+    "true, /staging, 0, true"
+  })
+  void returnedFileServesNoBytesThatAnOverwriteHasReplaced(
+      boolean imported, String path, int delaySeconds, boolean isRenamedAgain) {
+    if (imported) {
+      importRoot();
+    }
+    renameAwayAndBack(path, () -> {});
+    awaitEndOfConcurrency(imported);
     changeOldKey(/* overwritten= */ true);
-    world.runFor(LAG.plusSeconds(1));
-    OpenFile file = world.await(client.openAsync("/staging/day/part"));
+    if (isRenamedAgain) {
+      renamePath("/staging/day/part", "/third");
+    }
+    world.runFor(Duration.ofSeconds(delaySeconds));
+    OpenFile file = world.await(client.openAsync(isRenamedAgain ? "/third" : "/staging/day/part"));
     ByteBuffer buffer = ByteBuffer.allocate(100);
     int length = world.await(file.read(0, buffer).exceptionally(failure -> 0));
 

@@ -38,6 +38,7 @@ public final class ReconcilerMonitor {
     DELETED_STAGING_OBJECT,
     PRUNED_TOMBSTONE,
     IMPORTED_ENTRY,
+    MISSING_OBJECT,
     FAILED_REQUEST
   }
 
@@ -76,6 +77,7 @@ public final class ReconcilerMonitor {
   private final Counter lagViolations;
   private final Alarm lagAlarm = new Alarm(LAG_ALARM_DURATION);
   private final Alarm storeAlarm = new Alarm(STORE_ALARM_DURATION);
+  private final Alarm missingObjectAlarm = new Alarm(LAG_ALARM_DURATION);
   private volatile List<String> hiddenKeys = List.of();
   private volatile BiConsumer<String, Boolean> storeChangeObserver = (key, exists) -> {};
 
@@ -133,6 +135,14 @@ public final class ReconcilerMonitor {
             + ". Either store.lag-bound is too low, or the key was changed directly");
   }
 
+  /** Counts a file that was removed because its object at {@code key} had been deleted directly. */
+  public void reportMissingObject(String key) {
+    countEvent(Event.MISSING_OBJECT);
+    missingObjectAlarm.raise(
+        "Files were removed because their objects had been deleted from the bucket, such as '/%s'. A lifecycle rule may do that. 'listguard fsck --repair' removes the others"
+            .formatted(key));
+  }
+
   /** Handles the failure of work that a later scan repeats. */
   public @Nullable Void reportFailure(Throwable failure) {
     if (Futures.unwrap(failure) instanceof ObjectStoreException e) {
@@ -177,6 +187,8 @@ public final class ReconcilerMonitor {
             (long) requireNonNull(eventCounters.get(Event.PRUNED_TOMBSTONE)).count())
         .setLagViolationCount((long) lagViolations.count())
         .setHiddenObjectCount(hiddenKeys.size())
+        .setMissingObjectCount(
+            (long) requireNonNull(eventCounters.get(Event.MISSING_OBJECT)).count())
         .build();
   }
 
@@ -184,6 +196,7 @@ public final class ReconcilerMonitor {
     Backlog backlog = status.setReconciler(getStatus()).getReconciler().getBacklog();
     lagAlarm.addTo(status);
     storeAlarm.addTo(status);
+    missingObjectAlarm.addTo(status);
     List<String> hidden = hiddenKeys;
     if (!hidden.isEmpty()) {
       status.addWarnings(
