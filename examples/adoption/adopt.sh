@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes a table directly to the bucket, imports it, and changes it through ListGuard.
+# Writes a table directly to the bucket, adopts it, and changes it through ListGuard.
 # Needs `listguard` and `aws` on PATH, and the variables of cluster.env.
 set -euo pipefail
 
@@ -11,7 +11,7 @@ for day in 1 2 3; do
 done
 aws --endpoint-url "$LISTGUARD_STORE_ENDPOINT" s3 cp --only-show-errors --recursive "$table" "s3://$LISTGUARD_BUCKET/legacy/"
 
-listguard import /legacy >&2
+listguard adopt /legacy
 
 listguard mv /legacy /sales
 listguard rm -r /sales/day=1

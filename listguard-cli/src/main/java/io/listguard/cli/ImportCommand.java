@@ -1,14 +1,8 @@
 package io.listguard.cli;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.client.ListGuardClient;
-import io.listguard.client.ListGuardException;
-import io.listguard.common.Units;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.wire.Backlog;
-import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Finding;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.protocol.wire.HiddenObjects;
@@ -24,7 +18,6 @@ import picocli.CommandLine.Option;
     description =
         "Index the bucket's objects under PATH, so that listings no longer ask the store.")
 final class ImportCommand extends BacklogCommand {
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   @Option(
       names = "--timeout",
@@ -39,7 +32,8 @@ final class ImportCommand extends BacklogCommand {
             .setStartImport(path)
             .setImportToken(new SecureRandom().nextLong())
             .build();
-    startImport(client, request);
+    ListingLag.runOnceListed(
+        client, path, timeout, () -> client.sendOverlay(request, REQUEST_TIMEOUT));
     awaitBacklog(client, output, timeout, backlog -> backlog.getImportCount() == 0);
     HiddenObjects hidden =
         client
@@ -61,40 +55,6 @@ final class ImportCommand extends BacklogCommand {
     if (hidden.getTruncated()) {
       System.err.println(
           "The list is incomplete. 'listguard fsck " + path + "' names the hidden objects.");
-    }
-  }
-
-  /** The store may list a new directory only after a lag bound. */
-  private void startImport(ListGuardClient client, OverlayRequest request) throws IOException {
-    var stopwatch = Stopwatch.createStarted();
-    Duration maxWait = null;
-    while (true) {
-      Duration elapsed = stopwatch.elapsed();
-      try {
-        client.sendOverlay(request, REQUEST_TIMEOUT);
-        return;
-      } catch (ListGuardException failure) {
-        if (failure.getCode() != ErrorCode.NOT_FOUND
-            || (maxWait != null && elapsed.compareTo(maxWait) >= 0)) {
-          throw failure;
-        }
-        if (maxWait == null) {
-          maxWait = Comparators.min(timeout, readLagBound(client, failure));
-          System.err.println(
-              "Waiting up to " + Units.formatDuration(maxWait) + " for the store to list " + path);
-        }
-      }
-      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-    }
-  }
-
-  /** Throws {@code absence} if the token may not read the cluster's status. */
-  private static Duration readLagBound(ListGuardClient client, ListGuardException absence)
-      throws ListGuardException {
-    try {
-      return Duration.ofMillis(client.readClusterStatus(REQUEST_TIMEOUT).getLagBoundMillis());
-    } catch (ListGuardException failure) {
-      throw failure.getCode() == ErrorCode.PERMISSION_DENIED ? absence : failure;
     }
   }
 

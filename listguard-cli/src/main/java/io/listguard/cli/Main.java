@@ -32,6 +32,8 @@ import picocli.CommandLine.Command;
       ProtectCommand.class,
       UnprotectCommand.class,
       WaitCommand.class,
+      AdoptCommand.class,
+      ReleaseCommand.class,
       ImportCommand.class,
       AwaitConvergedCommand.class,
       FsckCommand.class,

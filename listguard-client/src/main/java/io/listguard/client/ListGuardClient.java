@@ -456,6 +456,31 @@ public final class ListGuardClient implements AutoCloseable {
                 namespace.apply(Mutation.of(batch), /* createParents= */ false).thenRun(() -> {}));
   }
 
+  /**
+   * Declares that no producer writes directly at or under the directory {@code path}, so that calls
+   * there no longer wait or make fallback copies. Returns after about one lag bound, when the store
+   * shows every earlier direct write. A later one is hidden. Needs the admin right on {@code path}.
+   */
+  public void adopt(String path) throws ListGuardException {
+    Calls.awaitMutation(adoptAsync(path));
+  }
+
+  public CompletableFuture<Void> adoptAsync(String path) {
+    return callWithPath(path, parsed -> namespace.changeMode(parsed, /* exclusive= */ true));
+  }
+
+  /**
+   * Ends every {@link #adopt} at and under the directory {@code path}, and exempts it from that of
+   * an ancestor. The directories that have been imported meanwhile stay authoritative.
+   */
+  public void release(String path) throws ListGuardException {
+    Calls.awaitMutation(releaseAsync(path));
+  }
+
+  public CompletableFuture<Void> releaseAsync(String path) {
+    return callWithPath(path, parsed -> namespace.changeMode(parsed, /* exclusive= */ false));
+  }
+
   /** Sends an operator's request. It is repeated on another node if its node fails. */
   public AdminResponse sendAdmin(AdminRequest request, Duration timeout) throws ListGuardException {
     return Calls.awaitMutation(sendAdminAsync(request, timeout));

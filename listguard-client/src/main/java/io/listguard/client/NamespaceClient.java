@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.LookupRequest;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
@@ -231,6 +232,20 @@ final class NamespaceClient {
                     OverlayRequest.newBuilder()
                         .setDeleteUnlisted(target.setEpochSecond(time.getStoreEpochSecond()))))
         .thenApply(OverlayResponse::getFoundUnlisted);
+  }
+
+  /** Completes when the mode of the subtree at {@code path} is in effect on every node. */
+  CompletableFuture<Void> changeMode(NamespacePath path, boolean exclusive) {
+    var change =
+        ModeChange.newBuilder()
+            .setPath(path.toString())
+            .setExclusive(exclusive)
+            .setChangeToken(scheduler.getRandom().nextLong());
+    return sender
+        .send(
+            Request.newBuilder().setOverlay(OverlayRequest.newBuilder().setChangeMode(change)),
+            RetryPolicy.forMutation(sender.createDeadline()))
+        .thenRun(() -> {});
   }
 
   /**

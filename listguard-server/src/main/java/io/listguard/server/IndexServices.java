@@ -213,12 +213,10 @@ public final class IndexServices implements AutoCloseable {
           listings
               .list(request.getList())
               .thenApply(
-                  reply -> {
-                    reconciler.recordListing(request.getList().getPath());
-                    return new RpcMessage<>(
-                        Response.newBuilder().setList(reply.message()).build(),
-                        reply.attachments());
-                  });
+                  reply ->
+                      new RpcMessage<>(
+                          Response.newBuilder().setList(reply.message()).build(),
+                          reply.attachments()));
       case OVERLAY ->
           toReply(
               reconciler.handleRequest(

@@ -8,6 +8,7 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
@@ -36,9 +37,9 @@ import java.util.logging.LogRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends one JSON line for each rename, delete, overwrite, and change of a token or protection
- * that this node answers. If the writer thread falls behind, callers write their own lines, so none
- * is dropped.
+ * Appends one JSON line for each rename, delete, overwrite, and change of a token, protection or
+ * mode that this node answers. If the writer thread falls behind, callers write their own lines, so
+ * none is dropped.
  */
 public final class AuditLog implements AutoCloseable {
   private static final int FILE_COUNT = 10;
@@ -89,7 +90,8 @@ public final class AuditLog implements AutoCloseable {
         || admin.hasCreateToken()
         || admin.hasRevokeTokenId()
         || admin.hasProtect()
-        || admin.hasUnprotectPath()) {
+        || admin.hasUnprotectPath()
+        || request.getOverlay().hasChangeMode()) {
       Instant time = Instant.now();
       String result = response.hasFailure() ? response.getFailure().getCode().name() : "OK";
       return CompletableFuture.runAsync(() -> writeEvents(time, principal, request, result), writer)
@@ -134,6 +136,12 @@ public final class AuditLog implements AutoCloseable {
     event.put("result", result);
     if (request.hasMutation()) {
       writeMutation(event, request.getMutation());
+    } else if (request.hasOverlay()) {
+      ModeChange change = request.getOverlay().getChangeMode();
+      writeLine(
+          event
+              .put("operation", change.getExclusive() ? "adopt" : "release")
+              .put("path", change.getPath()));
     } else {
       writeAdminOperation(event, request.getAdmin());
     }

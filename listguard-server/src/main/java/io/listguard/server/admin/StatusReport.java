@@ -2,18 +2,24 @@ package io.listguard.server.admin;
 
 import io.listguard.common.Units;
 import io.listguard.protocol.wire.Backlog;
+import io.listguard.protocol.wire.CallerWaits;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.ReconcilerStatus;
 import io.listguard.protocol.wire.WorkSurvey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The text of the status page and of {@code listguard status}, without layout. */
 public record StatusReport(String summary, List<Section> sections) {
+  private static final int MAX_WAIT_ROW_COUNT = 10;
+
   /** A table with at least one row. */
   public record Section(String title, List<String> columns, List<List<String>> rows) {}
 
@@ -35,6 +41,7 @@ public record StatusReport(String summary, List<Section> sections) {
                 describeStore(status),
                 describeRenames(status),
                 describeBacklogs(status),
+                describeWaits(status),
                 describeHotDirectories(status))
             .filter(section -> !section.rows.isEmpty())
             .toList());
@@ -185,6 +192,34 @@ public record StatusReport(String summary, List<Section> sections) {
         reconciler.getLagViolationCount(),
         reconciler.getHiddenObjectCount(),
         reconciler.getMissingObjectCount());
+  }
+
+  private static Section describeWaits(ClusterStatus status) {
+    Map<String, CallerWaits> waitsByPath =
+        status.getNodesList().stream()
+            .flatMap(node -> node.getReconciler().getCallerWaitsList().stream())
+            .collect(
+                Collectors.toMap(CallerWaits::getPath, waits -> waits, StatusReport::addWaits));
+    return new Section(
+        "Waits for direct writers",
+        List.of("Calls", "Total wait", "If no producer writes there directly, run"),
+        waitsByPath.values().stream()
+            .sorted(Comparator.comparingLong(CallerWaits::getTotalMillis).reversed())
+            .limit(MAX_WAIT_ROW_COUNT)
+            .map(
+                waits ->
+                    createRow(
+                        waits.getCallCount(),
+                        waits.getTotalMillis() / 1000 + "s",
+                        "listguard adopt " + waits.getPath()))
+            .toList());
+  }
+
+  private static CallerWaits addWaits(CallerWaits first, CallerWaits second) {
+    return first.toBuilder()
+        .setCallCount(first.getCallCount() + second.getCallCount())
+        .setTotalMillis(first.getTotalMillis() + second.getTotalMillis())
+        .build();
   }
 
   private static Section describeHotDirectories(ClusterStatus status) {

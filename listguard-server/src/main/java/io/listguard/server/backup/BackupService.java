@@ -118,6 +118,15 @@ public final class BackupService {
                   unused ->
                       protectedPaths.restorePaths(request.getRestoreProtectedPaths(), precondition))
               .thenApply(unused -> response);
+      case RESTORE_MODE_RULES ->
+          reconciler
+              .requireUnfinishedRestore()
+              .thenCompose(
+                  unused ->
+                      reconciler
+                          .getModeEditor()
+                          .restoreRules(request.getRestoreModeRules(), precondition))
+              .thenApply(unused -> response);
       case ERASE_PAGE -> reconciler.erasePage(precondition).thenApply(response::setErased);
       case WRITE_PAGE ->
           reconciler
@@ -164,6 +173,12 @@ public final class BackupService {
             header ->
                 header.setFormatVersion(BackupReader.FORMAT_VERSION).setIncarnation(incarnation))
         .thenCompose(header -> tokens.exportTokens().thenApply(header::setTokens))
+        .thenCompose(
+            header ->
+                reconciler
+                    .getModeEditor()
+                    .listRules(NamespacePath.ROOT)
+                    .thenApply(header::setModeRules))
         .thenCompose(
             header ->
                 protectedPaths

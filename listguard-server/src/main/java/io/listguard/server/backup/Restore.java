@@ -276,6 +276,9 @@ public final class Restore {
     }
     tasks.awaitTasks();
     lostAndFound.flushSlots();
+    if (header.getModeRules().getRulesCount() > 0) {
+      connection.sendRequest(BackupRequest.newBuilder().setRestoreModeRules(header.getModeRules()));
+    }
     if (header.getProtectedPaths().getPathsCount() > 0) {
       connection.sendRequest(
           BackupRequest.newBuilder().setRestoreProtectedPaths(header.getProtectedPaths()));

@@ -4,11 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import io.listguard.common.Setting;
 import io.listguard.common.Settings;
-import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.s3.S3Config;
-import io.listguard.protocol.NamespacePath;
-import io.listguard.protocol.RequestException;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +30,6 @@ public record ReconcilerConfig(
     int maxImportEntries,
     long maxSingleCopyBytes,
     boolean assumesNoKmsContext,
-    List<NamespacePath> exclusivePaths,
     String bucketLocation,
     String secretFingerprint) {
   private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(15);
@@ -124,13 +120,6 @@ public record ReconcilerConfig(
           false,
           "Copies another producer's SSE-KMS object after a rename, although the store does not return its encryption context. Set it if no producer sends one.");
 
-  private static final Setting<List<NamespacePath>> EXCLUSIVE_PATHS =
-      new Setting<>(
-          "reconciler.exclusive-paths",
-          new ValueType<>("an absolute path", ReconcilerConfig::parsePath).toList(),
-          "",
-          "Paths that no producer writes to directly. Often-listed directories under them are imported automatically.");
-
   public static final List<Setting<?>> SETTINGS =
       List.of(
           COPY_DELAY,
@@ -145,8 +134,7 @@ public record ReconcilerConfig(
           MAX_IMPORT_SCANS,
           MAX_IMPORT_ENTRIES,
           MAX_SINGLE_COPY_SIZE,
-          ASSUME_NO_KMS_CONTEXT,
-          EXCLUSIVE_PATHS);
+          ASSUME_NO_KMS_CONTEXT);
 
   public static ReconcilerConfig from(
       Settings settings,
@@ -175,17 +163,8 @@ public record ReconcilerConfig(
             ObjectStore.MIN_PART_BYTES,
             Math.min(ObjectStore.MAX_REQUEST_BYTES, settings.get(MAX_SINGLE_COPY_SIZE))),
         settings.get(ASSUME_NO_KMS_CONTEXT),
-        settings.get(EXCLUSIVE_PATHS),
         new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString(),
         secretFingerprint);
-  }
-
-  private static NamespacePath parsePath(String text) {
-    try {
-      return NamespacePath.parse(text);
-    } catch (RequestException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
-    }
   }
 
   /** Returns the time from a claim to its deadline, for a first attempt on a small object. */

@@ -300,7 +300,8 @@ public record ImportScanner(
                   .toList(),
               batch.listing().commonPrefixes().stream().filter(isCandidate).toList(),
               null);
-      return filter
+      // Only an operator's import adds the direct writes that an exclusive directory hides.
+      return (isRequested() && !task.getShallow() ? filter : filter.withModes())
           .filterPage(candidates, cutoff, batch.since())
           .thenAccept(
               visible -> {

@@ -27,8 +27,11 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.DirectoryMode;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.ModeCache;
+import io.listguard.server.namespace.ModeTable;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
 import java.time.Instant;
@@ -61,13 +64,34 @@ public record Importer(
     DirectoryViewReader views,
     RetainedTombstones retainedTombstones,
     ImportScanner scanner,
-    DirectChanges directChanges) {
+    DirectChanges directChanges,
+    ModeCache modes) {
   /**
-   * Starts an import of the directory at {@code path}. Only a {@code shallow} one joins an import
-   * that is under way, whose scan may miss the writes since its own request. For {@code token}, see
-   * {@code OverlayRequest.import_token}.
+   * Starts an import of the tree at {@code path}. For {@code token}, see {@code
+   * OverlayRequest.import_token}.
    */
-  public CompletableFuture<Void> startImport(NamespacePath path, boolean shallow, long token) {
+  public CompletableFuture<Void> startImport(NamespacePath path, long token) {
+    return queueImport(path, ImportTask.newBuilder(), scheduler.getRandom().nextLong(), token);
+  }
+
+  /**
+   * Starts the import of one exclusive directory, or joins it. Its scan need not wait for the
+   * writes after {@code cutoffSecond}, which stay hidden.
+   */
+  CompletableFuture<Void> startFirstUseImport(NamespacePath path, long cutoffSecond) {
+    ImportTask.Builder task =
+        ImportTask.newBuilder()
+            .setShallow(true)
+            .setRequestEpochSecond(getRequestSecond(Instant.ofEpochSecond(cutoffSecond + 1)));
+    return queueImport(path, task, /* discriminator= */ 0, /* token= */ 0);
+  }
+
+  private long getRequestSecond(Instant now) {
+    return now.plus(config.clockMargin()).getEpochSecond() + 1;
+  }
+
+  private CompletableFuture<Void> queueImport(
+      NamespacePath path, ImportTask.Builder template, long discriminator, long token) {
     var tokenRow =
         new RowAddress(
             ReconcilerKeys.GLOBAL_PARTITION, Table.IMPORT_TOKEN.newKey().add(token).build());
@@ -75,17 +99,13 @@ public record Importer(
         .resolve(path)
         .thenCompose(
             handle -> {
-              var task =
-                  ImportTask.newBuilder()
+              ImportTask task =
+                  template
                       .setDirectoryId(handle.getDirectoryId())
                       .setPrefix(path.toPrefix())
-                      .setShallow(shallow)
                       .build();
               RowAddress address =
-                  ReconcilerKeys.locateImport(
-                      Table.IMPORT,
-                      task.getPrefix(),
-                      shallow ? 0 : scheduler.getRandom().nextLong());
+                  ReconcilerKeys.locateImport(Table.IMPORT, task.getPrefix(), discriminator);
               return rowFinder
                   .findRows(List.of(address, tokenRow), Function.identity())
                   .thenCompose(
@@ -142,8 +162,8 @@ public record Importer(
               for (StoredRow row : rows) {
                 ImportTask task = row.parse(ImportTask.parser());
                 if (task.getRequestEpochSecond() == 0) {
-                  long second = now.plus(config.clockMargin()).getEpochSecond() + 1;
-                  dated.replaceRow(row, task.toBuilder().setRequestEpochSecond(second).build());
+                  dated.replaceRow(
+                      row, task.toBuilder().setRequestEpochSecond(getRequestSecond(now)).build());
                 } else if (!now.isBefore(getScanStart(task))) {
                   ready.add(row);
                 }
@@ -277,10 +297,13 @@ public record Importer(
 
   private CompletableFuture<Void> runRequestedImport(
       StoredRow row, ImportTask task, Optional<DirectoryView> found) {
-    if (found.isEmpty() || (task.getShallow() && !found.get().merged())) {
+    if (found.isEmpty()) {
       return deleteTask(row);
     }
     DirectoryView view = found.get();
+    if (task.getShallow()) {
+      return runFirstUseImport(row, task, view);
+    }
     if (task.getReplacedByFile()) {
       return runReplacement(row, view);
     }
@@ -300,11 +323,50 @@ public record Importer(
                         view::requireUnmoved))
         .thenCompose(
             scanned ->
-                scanned
-                    .map(
-                        current ->
-                            task.getShallow() ? deleteTask(current) : endImport(current, view))
-                    .orElse(completedFuture(null)));
+                scanned.map(current -> endImport(current, view)).orElse(completedFuture(null)));
+  }
+
+  /** An import that cannot start now is dropped, and the directory's next use requests it again. */
+  private CompletableFuture<Void> runFirstUseImport(
+      StoredRow row, ImportTask task, DirectoryView view) {
+    return canImportOnFirstUse(task, view)
+        .thenCompose(
+            ready ->
+                ready
+                    ? scanner.continueScan(
+                        row,
+                        task.getPrefix(),
+                        /* merged= */ true,
+                        StoreRecords.NO_CUTOFF,
+                        transaction -> {
+                          view.requireUnmoved(transaction);
+                          ModeTable.requireUnchanged(transaction, view.timestamp());
+                        })
+                    : completedFuture(Optional.of(row)))
+        .thenCompose(scanned -> scanned.map(this::deleteTask).orElse(completedFuture(null)));
+  }
+
+  /** After a release and another adoption, the task's scan would start too early. */
+  private CompletableFuture<Boolean> canImportOnFirstUse(ImportTask task, DirectoryView view) {
+    if (!view.merged() || view.directory().getCutoffSecond() != StoreRecords.NO_CUTOFF) {
+      return completedFuture(false);
+    }
+    return modes
+        .readTable()
+        .thenCompose(
+            table ->
+                table.getMode(view.directory().path(), scanner.clock().estimateTime())
+                            == DirectoryMode.EXCLUSIVE
+                        && table.getCutoffSecond(task.getPrefix()) < task.getRequestEpochSecond()
+                    ? rowFinder.isPrefixLocked(task.getPrefix())
+                    : completedFuture(true))
+        .thenCompose(
+            blocked ->
+                blocked
+                    ? completedFuture(true)
+                    : new TombstoneCheck(views, scanner.probe(), scanner.filter())
+                        .blocksImport(view, task.getRequestEpochSecond()))
+        .thenApply(blocked -> !blocked);
   }
 
   private CompletableFuture<Void> runReplacement(StoredRow row, DirectoryView view) {

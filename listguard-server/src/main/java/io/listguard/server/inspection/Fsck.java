@@ -249,7 +249,10 @@ public final class Fsck {
                     .setSkipsEntries(skipsEntries)
                     .addAllFindingsToRepair(repair ? unconfirmed.values() : List.of()));
         for (Finding finding : result.getFindingsList()) {
-          if (unconfirmed.remove(stripDirectory(finding)) != null) {
+          // A hidden prefix is reported without its slash once its directory has been imported.
+          if (unconfirmed.remove(stripDirectory(finding)) != null
+              || unconfirmed.remove(finding.toBuilder().setPath(finding.getPath() + "/").build())
+                  != null) {
             findings.put(finding, false);
           }
         }

@@ -112,6 +112,7 @@ record StoreKeyCheck(
 
   private CompletableFuture<Set<String>> findFilteredKeys(ListPage page) {
     return filter
+        .withModes()
         .filterPage(page, StoreRecords.NO_CUTOFF, /* since= */ 0)
         .thenApply(
             visible ->

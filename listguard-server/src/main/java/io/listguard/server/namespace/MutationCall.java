@@ -128,11 +128,7 @@ final class MutationCall {
           if (result.hasFailure()) {
             throw new RequestException(result.getFailure());
           }
-          long delaySeconds =
-              listener
-                  .estimateStoreTime()
-                  .getSecondsUntilAfter(result.getMutation().getCutoffEpochSecond());
-          return result.getMutation().toBuilder().setReturnDelaySeconds(delaySeconds).build();
+          return result.getMutation();
         });
   }
 
@@ -310,7 +306,6 @@ final class MutationCall {
                     new PathLengthCheck(namespace, timestamp)
                         .checkSteps(steps)
                         .thenApply(unused -> response))
-            .thenCompose(response -> addCutoff(response, transaction, timestamp))
             .thenApply(
                 response ->
                     new Plan(transaction, Response.newBuilder().setMutation(response).build()));
@@ -319,20 +314,6 @@ final class MutationCall {
             RequestException.class,
             refusal -> CompletableFuture.completedFuture(planRefusal(refusal, optimistic)))
         .thenCompose(planned -> commit(planned.transaction(), planned.result()));
-  }
-
-  private CompletableFuture<MutationResponse> addCutoff(
-      MutationResponse response, Transaction transaction, long timestamp) {
-    long cutoffSecond = transaction.getLatestRemovalSecond();
-    return cutoffSecond == 0
-        ? CompletableFuture.completedFuture(response)
-        : new RemovalCutoffs(index)
-            .needsReturnDelay(steps, timestamp)
-            .thenApply(
-                needed ->
-                    needed
-                        ? response.toBuilder().setCutoffEpochSecond(cutoffSecond).build()
-                        : response);
   }
 
   private static void checkConclusive(RequestException refusal, boolean optimistic) {

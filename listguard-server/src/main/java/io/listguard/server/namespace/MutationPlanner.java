@@ -39,6 +39,7 @@ final class MutationPlanner {
   private final PathResolver paths;
   private final Transaction transaction;
   private final MutationInputs inputs;
+  private final DirectWriterPlanner directWriters;
   private final long timestamp;
   private final long timeMillis;
 
@@ -69,6 +70,7 @@ final class MutationPlanner {
             ? getRemovalKind(step.request().getMarkerPolicy())
             : Removal.Kind.EMPTY_DIRECTORY;
     this.inputs = new MutationInputs(namespace, listener, emptyRemovalKind, transaction, timestamp);
+    this.directWriters = new DirectWriterPlanner(index, listener, steps, transaction, timestamp);
     this.timestamp = timestamp;
     this.timeMillis = scheduler.currentTimeMillis();
   }
@@ -102,7 +104,10 @@ final class MutationPlanner {
                       RequestException.class,
                       refusal -> inputs.confirmObservations().thenCompose(confirmed -> planned))
                   .thenCompose(
-                      response -> inputs.adoptObservedFiles().thenApply(adopted -> response));
+                      response -> inputs.adoptObservedFiles().thenApply(adopted -> response))
+                  .thenCompose(
+                      response ->
+                          directWriters.finishPlan(response, !removedDirectories.isEmpty()));
             });
   }
 
@@ -238,8 +243,7 @@ final class MutationPlanner {
 
   private void recordHiddenPrefix(Position position, Entry entry) {
     if (entry.hasDirectory() && inputs.showsDirectWrites(position.parent())) {
-      listener.recordChange(
-          transaction,
+      directWriters.addHiddenPrefix(
           new NamespaceChange.PrefixHidden(
               position,
               entry.getDirectory().getDirectoryId(),

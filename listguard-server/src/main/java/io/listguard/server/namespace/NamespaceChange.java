@@ -10,8 +10,9 @@ public sealed interface NamespaceChange {
   record Created(Position position, Entry entry) implements NamespaceChange {}
 
   /**
-   * A directory was created at, or renamed to, a name in a merged directory. It hides the objects
-   * under that path, which the store may have had up to {@code epochSecond} without listing them.
+   * A directory was created at, or renamed to, a shared path in a merged directory. It hides the
+   * objects under that path, which the store may have had up to {@code epochSecond} without listing
+   * them.
    */
   record PrefixHidden(Position position, long directoryId, long epochSecond)
       implements NamespaceChange {}

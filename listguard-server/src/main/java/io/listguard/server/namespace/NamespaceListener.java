@@ -1,5 +1,6 @@
 package io.listguard.server.namespace;
 
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Rename;
@@ -24,6 +25,14 @@ public interface NamespaceListener extends StoreRecords {
   default boolean hasPreciseStoreTime() {
     return true;
   }
+
+  /** See {@link ModeCache#readTable}. */
+  default CompletableFuture<ModeTable> readModes() {
+    return CompletableFuture.completedFuture(ModeTable.EMPTY);
+  }
+
+  /** Records that a removal of {@code path} has waited for direct writers. */
+  default void recordWait(NamespacePath path, Duration duration) {}
 
   /**
    * Makes {@code transaction} conditional on {@code principal} being allowed to commit the staging

@@ -1,25 +1,20 @@
 package io.listguard.server.namespace;
 
-import com.google.common.math.LongMath;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
-import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
-import java.math.RoundingMode;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -183,52 +178,12 @@ public final class NamespaceService {
         request.hasBatch()
             ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
             : Futures.call(call);
-    List<Delete> deletes =
-        request.hasDelete() ? List.of(request.getDelete()) : request.getBatch().getDeletesList();
-    List<Rename> renames =
-        request.hasRename() ? List.of(request.getRename()) : request.getBatch().getRenamesList();
-    if (!renames.isEmpty()) {
-      applied =
-          applied.thenCompose(
-              response ->
-                  listener
-                      .finishRenames(
-                          renames, replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
-                      .thenApply(second -> updateReturnDelay(response, second)));
-    }
-    return deletes.isEmpty()
-        ? applied
-        : applied.thenCompose(
-            response ->
-                listener
-                    .finishDeletes(
-                        deletes,
-                        response.getCutoffEpochSecond(),
-                        replyTimeout.minusNanos(scheduler.nanoTime() - startNanos))
-                    .thenApply(
-                        second ->
-                            second == 0
-                                ? response
-                                : updateReturnDelay(
-                                    response, second + getHedgeMarginSeconds(replyTimeout))));
-  }
-
-  /**
-   * A reply timeout is two thirds of the client's remaining time, so that of a later attempt ends
-   * up to a third of {@code replyTimeout} later.
-   */
-  private static long getHedgeMarginSeconds(Duration replyTimeout) {
-    return LongMath.divide(replyTimeout.dividedBy(3).toMillis(), 1000, RoundingMode.CEILING);
-  }
-
-  /** Makes the client return after {@code cutoffSecond} too. */
-  private MutationResponse updateReturnDelay(MutationResponse response, long cutoffSecond) {
-    return response.toBuilder()
-        .setReturnDelaySeconds(
-            listener
-                .estimateStoreTime()
-                .getSecondsUntilAfter(Math.max(cutoffSecond, response.getCutoffEpochSecond())))
-        .build();
+    return applied.thenCompose(
+        response ->
+            response.getSharedRemoval()
+                ? new SharedRemoval(scheduler, listener, request, startNanos, replyTimeout)
+                    .finishCall(response)
+                : CompletableFuture.completedFuture(response));
   }
 
   /** A resent batch shares the result of its running copy, because planning it takes seconds. */

@@ -34,6 +34,9 @@ public interface StoreRecords {
   CompletableFuture<ListPage> filterPage(
       ListPage page, long cutoffSecond, long since, long snapshotTimestamp);
 
+  /** Records that a call lists {@code prefix}, in a directory that is at its backing prefix. */
+  default void recordListing(String prefix) {}
+
   /** Returns whether a directory has a marker that a removal of {@code kind} must not delete. */
   CompletableFuture<Boolean> hasProtectedMarker(
       IndexedDirectory directory, Removal.Kind kind, long timestamp);

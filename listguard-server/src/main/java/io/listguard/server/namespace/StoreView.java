@@ -269,6 +269,9 @@ public final class StoreView {
     if (Utf8.encodedLength(request.prefix()) > ObjectStore.MAX_KEY_BYTES) {
       return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
     }
+    if (cutoffSecond == StoreRecords.NO_CUTOFF) {
+      records.recordListing(request.prefix());
+    }
     long since = index.getLatestTimestamp();
     return Futures.recover(
         store

@@ -22,6 +22,7 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.write.ObjectWriter;
+import io.listguard.server.importer.ModeEditor;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -54,6 +55,7 @@ public final class BackupSupport {
   private final WorkRecorder recorder;
   private final BucketTakeover takeover;
   private final BackupRows backupRows;
+  private final ModeEditor modeEditor;
 
   BackupSupport(
       Scheduler scheduler,
@@ -61,13 +63,15 @@ public final class BackupSupport {
       ReconcilerKeys rowKeys,
       WorkRecorder recorder,
       BucketTakeover takeover,
-      BackupRows backupRows) {
+      BackupRows backupRows,
+      ModeEditor modeEditor) {
     this.scheduler = scheduler;
     this.index = index;
     this.rowKeys = rowKeys;
     this.recorder = recorder;
     this.takeover = takeover;
     this.backupRows = backupRows;
+    this.modeEditor = modeEditor;
   }
 
   /** Returns whether a client or a reconciler wrote the object, and not another producer. */
@@ -78,6 +82,10 @@ public final class BackupSupport {
 
   public BackupRows getRows() {
     return backupRows;
+  }
+
+  public ModeEditor getModeEditor() {
+    return modeEditor;
   }
 
   public RevocationObjects getRevocations() {

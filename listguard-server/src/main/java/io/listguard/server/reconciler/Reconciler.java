@@ -36,10 +36,12 @@ import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.importer.DirectChanges;
-import io.listguard.server.importer.ExclusivePrefixes;
+import io.listguard.server.importer.FirstUseImporter;
 import io.listguard.server.importer.ImportScanner;
 import io.listguard.server.importer.Importer;
+import io.listguard.server.importer.ModeEditor;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.SnapshotPinner;
 import io.listguard.server.inspection.BacklogCounter;
@@ -47,6 +49,8 @@ import io.listguard.server.inspection.BacklogSampler;
 import io.listguard.server.inspection.DisplacedObjectFinder;
 import io.listguard.server.inspection.Explainer;
 import io.listguard.server.inspection.PageChecker;
+import io.listguard.server.namespace.DirectoryMode;
+import io.listguard.server.namespace.ModeTable;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.ownership.BucketOwnership;
@@ -118,7 +122,7 @@ public final class Reconciler implements AutoCloseable {
   private final PageChecker pageChecker;
   private final BacklogCounter backlogCounter;
   private final Importer importer;
-  private final ExclusivePrefixes exclusivePrefixes;
+  private final ModeEditor modeEditor;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /**
@@ -209,8 +213,9 @@ public final class Reconciler implements AutoCloseable {
                 filter,
                 hiddenObjects,
                 adoptionLimiter),
-            directChanges);
-    exclusivePrefixes = new ExclusivePrefixes(config, namespace, index, importer);
+            directChanges,
+            listener.modes);
+    modeEditor = new ModeEditor(config, namespace, listener.modes, clock);
   }
 
   public void start() {
@@ -234,6 +239,7 @@ public final class Reconciler implements AutoCloseable {
             clock,
             monitor,
             new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
+    listener.firstUseImporter = new FirstUseImporter(scheduler, config, importer);
     listener.copier =
         new RenamedSourceCopier(recorder, namespace, views, ownership, monitor, fallbackCopier);
     listener.deleter =
@@ -396,7 +402,8 @@ public final class Reconciler implements AutoCloseable {
         recorder,
         new BucketTakeover(
             config, index, store, ownership, new OwnershipObjects(scheduler, config, store, probe)),
-        new BackupRows(config, index, store, rowKeys, rowFinder, probe, clock, retainedTombstones));
+        new BackupRows(config, index, store, rowKeys, rowFinder, probe, clock, retainedTombstones),
+        modeEditor);
   }
 
   /** Fails if another cluster may guard the bucket, or a restore is unfinished. */
@@ -412,14 +419,17 @@ public final class Reconciler implements AutoCloseable {
     return clock.requirePreciseEstimate();
   }
 
-  /** Counts a successful listing of {@code path} toward its import, if the path is exclusive. */
-  public void recordListing(String path) {
-    exclusivePrefixes.recordListing(path);
-  }
-
   /** Adds this node's share of the backlog, and its warnings. */
   public void fillStatus(NodeStatus.Builder status) {
     monitor.fillStatus(status);
+    // A node that no longer has callers there learns of an adoption for its next status.
+    Periodic.ignoreResult(listener.modes.readTable());
+    ModeTable modes = listener.modes.getLastTable();
+    status
+        .getReconcilerBuilder()
+        .addAllCallerWaits(
+            listener.waits.listWaits(
+                path -> modes.getMode(path, clock.estimateTime()) == DirectoryMode.EXCLUSIVE));
     ownership.fillStatus(status);
   }
 
@@ -466,10 +476,7 @@ public final class Reconciler implements AutoCloseable {
               .thenApply(response::setExplanation);
       case START_IMPORT ->
           importer
-              .startImport(
-                  NamespacePath.parse(request.getStartImport()),
-                  /* shallow= */ false,
-                  request.getImportToken())
+              .startImport(NamespacePath.parse(request.getStartImport()), request.getImportToken())
               .thenCompose(unused -> readBacklog(request.getStartImport(), request))
               .thenApply(response::setBacklog);
       case REFRESH_FILE ->
@@ -503,6 +510,12 @@ public final class Reconciler implements AutoCloseable {
                               .thenApply(result::setReturnDelaySeconds));
       case GET_STORE_TIME ->
           createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);
+      case CHANGE_MODE ->
+          modeEditor.changeMode(request.getChangeMode()).thenApply(response::setReturnDelaySeconds);
+      case LIST_MODE_RULES ->
+          modeEditor
+              .listRules(NamespacePath.parse(request.getListModeRules()))
+              .thenApply(response::setModeRules);
       case CHECK -> pageChecker.checkPage(request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");
@@ -510,7 +523,7 @@ public final class Reconciler implements AutoCloseable {
   }
 
   private UnlistedDeleter createUnlistedDeleter() {
-    return new UnlistedDeleter(namespace, retainedTombstones, clock);
+    return new UnlistedDeleter(namespace, retainedTombstones, clock, listener.modes);
   }
 
   private CompletableFuture<Backlog> readBacklog(String pathText, OverlayRequest request) {

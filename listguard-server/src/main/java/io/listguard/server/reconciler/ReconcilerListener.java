@@ -6,6 +6,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Rename;
@@ -20,13 +21,17 @@ import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.importer.FirstUseImporter;
 import io.listguard.server.importer.RenamedImports;
+import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.ModeCache;
+import io.listguard.server.namespace.ModeTable;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.NamespaceListener;
 import io.listguard.server.namespace.PathResolver;
@@ -54,11 +59,14 @@ public final class ReconcilerListener implements NamespaceListener {
   final ReconcilerMonitor monitor;
   final RetainedTombstones retained;
   final StoreFilter filter;
+  final ModeCache modes;
+  final WaitRecorder waits;
 
   /** Null until the reconciler has started. */
   volatile @Nullable AdoptedObjectDeleter deleter;
 
   volatile @Nullable RenamedSourceCopier copier;
+  volatile @Nullable FirstUseImporter firstUseImporter;
 
   /** {@code store} should retry transient failures for a few seconds. */
   public ReconcilerListener(
@@ -81,7 +89,9 @@ public final class ReconcilerListener implements NamespaceListener {
     clock = new StoreClock(scheduler, store, config);
     monitor = new ReconcilerMonitor(scheduler, metrics);
     retained = new RetainedTombstones(index, rows);
-    filter = new StoreFilter(scheduler, store, retained, monitor, sightings);
+    modes = new ModeCache(index);
+    filter = new StoreFilter(scheduler, store, retained, monitor, sightings, modes);
+    waits = new WaitRecorder(scheduler);
   }
 
   @Override
@@ -130,7 +140,29 @@ public final class ReconcilerListener implements NamespaceListener {
   public CompletableFuture<ListPage> filterPage(
       ListPage page, long cutoffSecond, long since, long snapshotTimestamp) {
     KeySightings.findSuspects(page).forEach(probe.sightings()::addSuspect);
-    return filter.withSnapshot(snapshotTimestamp).filterPage(page, cutoffSecond, since);
+    return filter.withSnapshot(snapshotTimestamp).withModes().filterPage(page, cutoffSecond, since);
+  }
+
+  @Override
+  public void recordListing(String prefix) {
+    FirstUseImporter started = firstUseImporter;
+    if (started != null) {
+      Periodic.ignoreResult(
+          modes
+              .readTable()
+              .thenAccept(
+                  table -> started.recordUse(ReconcilerKeys.getParentPrefix(prefix), table)));
+    }
+  }
+
+  @Override
+  public CompletableFuture<ModeTable> readModes() {
+    return modes.readTable();
+  }
+
+  @Override
+  public void recordWait(NamespacePath path, Duration duration) {
+    waits.recordWait(path, duration);
   }
 
   @Override

@@ -97,7 +97,12 @@ public final class Rights {
               : Right.RIGHT_ADMIN;
       case OVERLAY ->
           switch (request.getOverlay().getBodyCase()) {
-            case GET_BACKLOG, EXPLAIN, REFRESH_FILE, CHECK_MISSING_OBJECT, FIND_FALLBACK ->
+            case GET_BACKLOG,
+                LIST_MODE_RULES,
+                EXPLAIN,
+                REFRESH_FILE,
+                CHECK_MISSING_OBJECT,
+                FIND_FALLBACK ->
                 Right.RIGHT_READ;
             case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
             case CHECK ->
@@ -137,6 +142,8 @@ public final class Rights {
                 case EXPLAIN -> request.getOverlay().getExplain();
                 case CHECK -> request.getOverlay().getCheck().getPath();
                 case START_IMPORT -> request.getOverlay().getStartImport();
+                case CHANGE_MODE -> request.getOverlay().getChangeMode().getPath();
+                case LIST_MODE_RULES -> request.getOverlay().getListModeRules();
                 case GET_HIDDEN_OBJECTS -> request.getOverlay().getGetHiddenObjects();
                 case DELETE_UNLISTED -> request.getOverlay().getDeleteUnlisted().getPath();
                 case GET_STORE_TIME -> request.getOverlay().getGetStoreTime();

@@ -31,9 +31,7 @@ class DirectWriteLossTest {
   private static final Duration LAG = ReconcilerFixture.LAG;
   private static final String DIRECT_WRITE = "the acknowledged direct write";
 
-  private final ReconcilerFixture fixture =
-      new ReconcilerFixture(
-          1, 200, Map.of("reconciler.exclusive-paths", "/exclusive"), store -> {});
+  private final ReconcilerFixture fixture = new ReconcilerFixture(1, 200, Map.of(), store -> {});
   private final TestBucket bucket = fixture.bucket;
 
   @BeforeEach
@@ -41,6 +39,7 @@ class DirectWriteLossTest {
     bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     List.of("d/f", "d/kept", "exclusive/f").forEach(key -> bucket.putObject(key, "old"));
     fixture.world.runFor(LAG.multipliedBy(3));
+    fixture.adoptPath("/exclusive");
   }
 
   private void assertSurvives(String key, String content) {

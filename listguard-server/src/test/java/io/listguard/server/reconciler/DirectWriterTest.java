@@ -9,6 +9,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.HiddenObject;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -214,12 +215,14 @@ class DirectWriterTest {
         new ReconcilerFixture(
             1,
             200,
-            // The DELETE then follows the call by the delete grace.
-            Map.of("reconciler.exclusive-paths", "/out"),
+            Map.of(),
             store -> List.of("out/_SUCCESS", "out/part").forEach(key -> store.putObject(key, "")));
     exclusive.bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     exclusive.world.runFor(LAG.multipliedBy(2));
+    // The DELETE of a call in an exclusive directory follows it by the delete grace.
+    exclusive.adoptPath("/out");
     exclusive.deletePath("/out/_SUCCESS");
+    exclusive.changeMode(ModeChange.newBuilder().setPath("/out"));
     while (exclusive.bucket.getContents().containsKey("out/_SUCCESS")) {
       exclusive.world.runFor(Duration.ofMillis(100));
     }
@@ -490,12 +493,14 @@ class DirectWriterTest {
         new ReconcilerFixture(
             1,
             200,
-            // A rename under an exclusive path makes no fallback copy.
-            Map.of("reconciler.copy-delay-percent", "400", "reconciler.exclusive-paths", "/"),
+            Map.of("reconciler.copy-delay-percent", "400"),
             store -> List.of("replaced", "deleted").forEach(key -> store.putObject(key, "old")));
     slow.world.runFor(LAG.multipliedBy(2));
+    // A rename under an exclusive path makes no fallback copy.
+    slow.adoptPath("/");
     slow.renamePath("/replaced", "/a");
     slow.renamePath("/deleted", "/b");
+    slow.changeMode(ModeChange.newBuilder().setPath("/"));
     slow.world.runFor(CONCURRENCY_WINDOW);
     slow.bucket.putObject("replaced", "later");
     slow.bucket.deleteObject("deleted");

@@ -18,6 +18,7 @@ import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Explanation;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Target;
@@ -227,6 +228,22 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
         content.isEmpty()
             ? FileEntry.newBuilder()
             : stageObject(requestLease(0), content, NamespacePath.parse(path)));
+  }
+
+  /** Returns when {@code path} is exclusive, as {@code listguard adopt} does. */
+  void adoptPath(String path) {
+    world.runFor(changeMode(ModeChange.newBuilder().setPath(path).setExclusive(true)));
+  }
+
+  void releasePath(String path) {
+    world.runFor(changeMode(ModeChange.newBuilder().setPath(path)));
+  }
+
+  /** Returns the time until {@code change} is in effect. */
+  @CanIgnoreReturnValue
+  Duration changeMode(ModeChange.Builder change) {
+    return Duration.ofSeconds(
+        sendOverlay(OverlayRequest.newBuilder().setChangeMode(change)).getReturnDelaySeconds());
   }
 
   Backlog getBacklog(String path) {

@@ -37,15 +37,7 @@ class ReconcilerTest {
   private static final Duration LAG = ReconcilerFixture.LAG;
 
   private final ReconcilerFixture fixture =
-      new ReconcilerFixture(
-          1,
-          200,
-          Map.of(
-              "reconciler.max-single-copy-size",
-              "5MiB",
-              "reconciler.exclusive-paths",
-              "/exclusive"),
-          store -> {});
+      new ReconcilerFixture(1, 200, Map.of("reconciler.max-single-copy-size", "5MiB"), store -> {});
   private final TestBucket bucket = fixture.bucket;
 
   /** Writes objects directly, each with its key as its content, and waits until they show. */
@@ -539,20 +531,5 @@ class ReconcilerTest {
     addObjects("d/f");
     importPath("/d");
     assertThat(fixture.listKeys()).contains("d/f");
-  }
-
-  @Test
-  void onlyExclusiveDirectoriesAreImportedByListing() {
-    addObjects("exclusive/d/f", "exclusive/d/sub/f", "shared/f");
-    for (int i = 0; i < 4; i++) {
-      fixture.cluster.getNode(0).services().reconciler().recordListing("/exclusive/d");
-      fixture.cluster.getNode(0).services().reconciler().recordListing("/shared");
-    }
-    fixture.world.runFor(LAG.multipliedBy(5));
-    assertThat(getIndexState("/exclusive/d"))
-        .isEqualTo(Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
-    assertThat(getIndexState("/exclusive/d/sub"))
-        .isEqualTo(Explanation.IndexState.MERGED_DIRECTORY);
-    assertThat(getIndexState("/shared")).isEqualTo(Explanation.IndexState.UNINDEXED);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
@@ -73,11 +74,13 @@ class RestoreOfPendingCopiesTest {
         new ReconcilerFixture(
             1,
             100,
-            Map.of("reconciler.delete-grace-percent", "1000", "reconciler.exclusive-paths", "/g"),
+            Map.of("reconciler.delete-grace-percent", "1000"),
             bucket -> List.of("a/f", "g").forEach(key -> bucket.putObject(key, key)));
     fixture.world.runFor(LAG.multipliedBy(2));
-    fixture.renamePath("/a", "/b");
+    fixture.adoptPath("/");
     fixture.deletePath("/g");
+    fixture.changeMode(ModeChange.newBuilder().setPath("/"));
+    fixture.renamePath("/a", "/b");
     fixture.world.runFor(LAG);
     fixture.bucket.putObject("a/late", "late");
     fixture.bucket.putObject("g", "rewritten");

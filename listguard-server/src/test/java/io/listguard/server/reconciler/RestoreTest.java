@@ -797,12 +797,7 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   private void createFiles() {
-    fixture =
-        new ReconcilerFixture(
-            1,
-            100,
-            Map.of("reconciler.exclusive-paths", "/foreign"),
-            bucket -> bucket.putObject("foreign", "f"));
+    fixture = new ReconcilerFixture(1, 100, Map.of(), bucket -> bucket.putObject("foreign", "f"));
     fixture.createDirectory("/d");
     for (String name : List.of("kept", "replaced", "removed")) {
       fixture.putFile("/d/" + name, name);
@@ -965,6 +960,8 @@ class RestoreTest extends RandomWorkloadTestBase {
   @Test
   void anInterruptedRestoreServesNothingAndResumes() throws IOException {
     createFiles();
+    // The object of a file in an exclusive directory outlasts its delete.
+    fixture.adoptPath("/");
     fixture.deletePath("/foreign");
     fixture.deletePath("/d/removed");
     Path file = writeBackup("first");

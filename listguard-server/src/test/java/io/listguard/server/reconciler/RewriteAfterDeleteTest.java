@@ -2,6 +2,7 @@ package io.listguard.server.reconciler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
@@ -12,14 +13,16 @@ import org.junit.jupiter.api.Test;
 class RewriteAfterDeleteTest {
   @Test
   void identicalObjectSurvivesAndIsListed() {
-    Map<String, String> settings = Map.of("reconciler.exclusive-paths", "/out");
-    var fixture = new ReconcilerFixture(1, 200, settings, store -> {});
+
+    var fixture = new ReconcilerFixture(1, 200, Map.of(), store -> {});
     TestBucket bucket = fixture.bucket;
     bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     bucket.putObject("out/_SUCCESS", "");
     bucket.putObject("out/part", "out/part");
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+    fixture.adoptPath("/out");
     fixture.deletePath("/out/_SUCCESS");
+    fixture.changeMode(ModeChange.newBuilder().setPath("/out"));
     while (bucket.getContents().containsKey("out/_SUCCESS")) {
       fixture.world.runFor(Duration.ofMillis(100));
     }

@@ -17,6 +17,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.ListResponse;
 import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Target;
 import io.listguard.server.index.common.ConflictException;
@@ -131,12 +132,13 @@ public abstract class NamespaceFixture<S extends NamespaceFixture.NamespaceProvi
     return entries;
   }
 
-  public void applyMutation(MutationRequest.Builder request) {
+  @CanIgnoreReturnValue
+  public MutationResponse applyMutation(MutationRequest.Builder request) {
     request
         .getRequestIdBuilder()
         .setTimestamp(awaitCall(node -> node.namespace().getIndex().takeTimestamp()))
         .setRandomLow(world.getRandom().nextLong());
-    awaitCall(
+    return awaitCall(
         node ->
             node.namespace()
                 .mutate(request.build(), PRINCIPAL, /* fromGateway= */ false, CONFLICT_TIMEOUT));

@@ -58,9 +58,7 @@ public final class ExistingBucketCommand extends ScenarioCommand {
         SimulatorSettings.GENERATED_OBJECTS.key(),
         String.valueOf(OBJECTS.objectCount()),
         SimulatorSettings.GENERATED_SEED.key(),
-        String.valueOf(OBJECTS.seed()),
-        "reconciler.exclusive-paths",
-        getPath(OBJECTS.getDirectory(EXCLUSIVE_TABLE, DAY_OF_10_FILES)));
+        String.valueOf(OBJECTS.seed()));
   }
 
   @Override
@@ -229,6 +227,7 @@ public final class ExistingBucketCommand extends ScenarioCommand {
     void checkExclusivePath() throws IOException {
       Directory exclusive = OBJECTS.getDirectory(EXCLUSIVE_TABLE, DAY_OF_10_FILES);
       Directory shared = OBJECTS.getDirectory(EXCLUSIVE_TABLE, DAY_OF_10_FILES - 1);
+      client.adopt(getPath(exclusive));
       for (Directory directory : List.of(shared, exclusive)) {
         context.runCalls(32, 1, unused -> checkDirectory(directory, getPath(directory)));
       }

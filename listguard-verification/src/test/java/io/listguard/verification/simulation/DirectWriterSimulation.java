@@ -183,6 +183,17 @@ final class DirectWriterSimulation {
     counts.put("direct.seeds_with_lag_alarm", Math.min(1, deployment.countLagAlarms()));
     counts.put("direct.queries", (long) workload.getObservations().size());
     counts.put("direct.removals", (long) history.getRemovals().size());
-    counts.put("direct.unavoidable_losses", checker.countUnavoidableLosses());
+    counts.put(
+        "direct.unavoidable_losses",
+        checker.countUnavoidableLosses(/* violatingAdoption= */ false));
+    counts.put(
+        "direct.losses_in_adopted_paths",
+        checker.countUnavoidableLosses(/* violatingAdoption= */ true));
+    counts.put(
+        "direct.mode_changes",
+        workload.getCalls().stream()
+            .filter(
+                call -> call.request().kind().changesMode() && call.outcome() == Outcome.APPLIED)
+            .count());
   }
 }

@@ -62,6 +62,7 @@ final class DirectWriterWorkload implements Workload {
   private int nextLength = 1;
   private int remainingCallCount;
   private int remainingWriteCount;
+  private boolean changingMode;
   private boolean stopped;
 
   private record PendingTask(KeyClient client, CompletableFuture<?> result) {}
@@ -125,6 +126,29 @@ final class DirectWriterWorkload implements Workload {
       scheduleAction(() -> startWrite(findRelatedKey(selectKey())));
     }
     scheduleAction(() -> startQuery(""));
+    if (parameters.modeChangePercent() > 0
+        && random.nextInt(100) < parameters.modeChangePercent()) {
+      scheduleAction(this::startModeChange);
+    }
+  }
+
+  /** Changes of mode overlap the other calls, but not each other. Direct writers ignore them. */
+  private void startModeChange() {
+    if (changingMode) {
+      return;
+    }
+    changingMode = true;
+    String key = selectKey();
+    String directory = key.contains("/") && random.nextBoolean() ? selectAncestor(key) : "";
+    boolean adopted = calls.stream().anyMatch(call -> call.request().kind() == Kind.ADOPT);
+    Kind kind = adopted && random.nextBoolean() ? Kind.RELEASE : Kind.ADOPT;
+    sendRequests(
+        List.of(new Request(kind, false, directory, "", false, null)),
+        outcome -> {
+          changingMode = outcome == Outcome.UNKNOWN;
+          scheduleAction(() -> startCall(key));
+          scheduleAction(() -> startWrite(findRelatedKey(key)));
+        });
   }
 
   void stop() {

@@ -100,7 +100,7 @@ final class KeyClient {
       }
       case RENAME -> gateway.renameObject(request.key(), request.destination(), condition);
       case DELETE -> gateway.deleteObject(request.key());
-      case CREATE_DIRECTORY, IMPORT ->
+      case CREATE_DIRECTORY, IMPORT, ADOPT, RELEASE ->
           throw new IllegalArgumentException("The gateway does not take " + request);
     };
   }
@@ -119,6 +119,8 @@ final class KeyClient {
       case IMPORT ->
           api.sendOverlayAsync(
               OverlayRequest.newBuilder().setStartImport(path).build(), IMPORT_REQUEST_TIMEOUT);
+      case ADOPT -> api.adoptAsync(path);
+      case RELEASE -> api.releaseAsync(path);
       case RENAME, DELETE -> {
         var batch = new Batch();
         requests.forEach(request -> addToBatch(request, batch));

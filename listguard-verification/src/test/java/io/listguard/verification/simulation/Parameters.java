@@ -27,6 +27,7 @@ record Parameters(
     int maxCallsPerRound,
     int mutationPercent,
     int importPercent,
+    int modeChangePercent,
     int interferencePercent,
     Duration maxRoundGap,
     int faultPercent,
@@ -67,6 +68,7 @@ record Parameters(
                   : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
         };
     boolean direct = profile == Profile.DIRECT_WRITERS;
+    boolean changesModes = race.isEmpty() && seed / SeedKind.values().length % 3 == 0;
     return new Parameters(
         race,
         profile,
@@ -85,6 +87,7 @@ record Parameters(
         /* maxCallsPerRound= */ drawOne(random, 3, 30, 120),
         /* mutationPercent= */ drawOne(random, 15, 40, 70),
         /* importPercent= */ profile == Profile.MERGED || direct ? drawOne(random, 0, 0, 4) : 0,
+        /* modeChangePercent= */ changesModes ? (direct ? 60 : 3) : 0,
         /* interferencePercent= */ drawOne(random, 0, 3, 15),
         /* maxRoundGap= */ Duration.ofSeconds(drawOne(random, 2, 10, 30)),
         /* faultPercent= */ drawOne(random, 0, 30, 60),
@@ -135,6 +138,7 @@ record Parameters(
         maxCallsPerRound,
         mutationPercent,
         importPercent,
+        modeChangePercent,
         interferencePercent,
         maxRoundGap,
         /* faultPercent= */ 0,

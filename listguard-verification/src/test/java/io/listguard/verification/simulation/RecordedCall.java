@@ -4,7 +4,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A mutation or import in a run with direct writers.
+ * A mutation, import or change of mode in a run with direct writers.
  *
  * @param endNanos {@link #NEVER} if the outcome is unknown
  */
@@ -17,7 +17,13 @@ record RecordedCall(long startNanos, long endNanos, Request request, Outcome out
     CREATE_DIRECTORY,
     RENAME,
     DELETE,
-    IMPORT
+    IMPORT,
+    ADOPT,
+    RELEASE;
+
+    boolean changesMode() {
+      return this == ADOPT || this == RELEASE;
+    }
   }
 
   enum Outcome {

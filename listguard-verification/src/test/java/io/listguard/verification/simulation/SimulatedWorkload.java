@@ -209,6 +209,11 @@ final class SimulatedWorkload implements Workload {
             api.sendOverlayAsync(
                 OverlayRequest.newBuilder().setStartImport(path).build(), Duration.ofSeconds(5)));
       }
+      if (parameters.modeChangePercent() > 0
+          && random.nextInt(100) < parameters.modeChangePercent()) {
+        String path = random.nextBoolean() ? "/" : calls.generatePath(random);
+        return ignoreRefusal(random.nextInt(4) > 0 ? api.adoptAsync(path) : api.releaseAsync(path));
+      }
       return runCall(generateCall());
     }
 

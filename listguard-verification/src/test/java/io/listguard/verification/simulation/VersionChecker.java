@@ -148,8 +148,12 @@ record VersionChecker(
                         && isUnavoidable(removal));
   }
 
-  long countUnavoidableLosses() {
+  /** {@code violatingAdoption} selects the writes that an adoption had ruled out, or the others. */
+  long countUnavoidableLosses(boolean violatingAdoption) {
     return history.getRemovals().stream()
+        .filter(
+            removal ->
+                new ModeModel(calls).violatesAdoption(removal.version()) == violatingAdoption)
         .filter(removal -> !isRequested(removal) && isUnavoidable(removal))
         .count();
   }
@@ -180,7 +184,15 @@ record VersionChecker(
                     !(state.version.direct()
                             && model.isClosedToDirectWrites(
                                 entry.name(), state.version.writeNanos(), startNanos, endNanos))
-                        && state.mayHaveKey(matcher, startNanos, endNanos));
+                        && state.mayHaveKey(matcher, startNanos, endNanos)
+                        && !isHiddenByAdoption(state, endNanos));
+  }
+
+  /** An entry follows a direct overwrite, in an exclusive directory too. */
+  private boolean isHiddenByAdoption(VersionState state, long nanos) {
+    return state.version.direct()
+        && new ModeModel(calls).isHiddenAt(state.version, nanos)
+        && !model.mayFollowOtherVersion(state, nanos);
   }
 
   private List<VersionState> findStates(ListedEntry file) {

@@ -12,12 +12,15 @@ import io.listguard.verification.simulation.RecordedCall.Kind;
 import io.listguard.verification.simulation.RecordedCall.Outcome;
 import io.listguard.verification.simulation.RecordedCall.Request;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +64,9 @@ final class VersionModel {
   /** The paths at and under which the index may decide alone. */
   private final Set<String> indexedPaths = new TreeSet<>();
 
+  /** The paths that may have been exclusive. Unlike an entry, an adoption outlasts a delete. */
+  private final Set<String> adoptedPaths = new TreeSet<>();
+
   private final Set<String> attemptedKeys = new TreeSet<>();
 
   private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
@@ -80,7 +86,25 @@ final class VersionModel {
     this.shadowing = shadowing;
     lagNanos = lag.toNanos();
     history.getVersions().stream().filter(ObjectVersion::direct).forEach(this::addDirectVersion);
-    calls.forEach(this::applyCall);
+    Queue<RecordedCall> adoptions =
+        calls.stream()
+            .filter(call -> call.request().kind() == Kind.ADOPT)
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    for (RecordedCall call : calls) {
+      // An adoption counts as earlier than the calls that it overlaps.
+      while (!adoptions.isEmpty() && adoptions.peek().startNanos() <= call.endNanos()) {
+        RecordedCall adoption = adoptions.remove();
+        applyAdoption(
+            new RecordedCall(
+                Math.min(adoption.startNanos(), call.startNanos()),
+                adoption.endNanos(),
+                adoption.request(),
+                adoption.outcome()));
+      }
+      if (!call.request().kind().changesMode()) {
+        applyCall(call);
+      }
+    }
   }
 
   List<VersionState> getStates() {
@@ -93,7 +117,13 @@ final class VersionModel {
 
   /** Returns whether an entry or an authoritative directory may hide an object at {@code key}. */
   boolean mayBeIndexed(String key) {
-    return shadowing || indexedPaths.stream().anyMatch(path -> isAtOrUnder(key, path));
+    return shadowing
+        || mayBeExclusive(key)
+        || indexedPaths.stream().anyMatch(path -> isAtOrUnder(key, path));
+  }
+
+  private boolean mayBeExclusive(String key) {
+    return adoptedPaths.stream().anyMatch(path -> isAtOrUnder(key, path));
   }
 
   /** Returns whether a call that changed nothing may have given {@code key} an entry. */
@@ -114,6 +144,17 @@ final class VersionModel {
                     && closed.startNanos() < startNanos
                     && endNanos < closed.endNanos()
                     && !mayHaveEarlierVersion(key, closed, startNanos, endNanos));
+  }
+
+  /**
+   * Returns whether an entry or an object of another version may have been at the key of {@code
+   * state}.
+   */
+  boolean mayFollowOtherVersion(VersionState state, long endNanos) {
+    return statesById.values().stream()
+        .anyMatch(
+            other ->
+                !other.equals(state) && other.mayHaveKey(state.version.key()::equals, 0, endNanos));
   }
 
   /** The entry of a write that preceded its directory follows a direct overwrite, as any other. */
@@ -180,6 +221,7 @@ final class VersionModel {
         case RENAME -> applyRename(call, path, destination);
         case DELETE -> applyDelete(call, path);
         case IMPORT -> applyImport(call, path);
+        case ADOPT, RELEASE -> throw new IllegalArgumentException(call + " is no mutation");
       }
       if (request.kind() == Kind.RENAME || request.kind() == Kind.DELETE) {
         Stream.of(path, destination)
@@ -234,6 +276,7 @@ final class VersionModel {
   private boolean waitsForCutoff(RecordedCall call, String path) {
     return call.outcome() == Outcome.APPLIED
         && (call.request().kind() == Kind.RENAME || call.request().kind() == Kind.DELETE)
+        && !mayBeExclusive(path)
         && !mayBeIndexed(path.contains("/") ? path.substring(0, path.lastIndexOf('/')) : "");
   }
 
@@ -297,6 +340,9 @@ final class VersionModel {
   private void applyRename(RecordedCall call, String source, String destination) {
     occupyPath(call, destination);
     vacatePath(call, source);
+    List.copyOf(adoptedPaths).stream()
+        .filter(path -> isAtOrUnder(path, source))
+        .forEach(path -> adoptedPaths.add(destination + path.substring(source.length())));
     long tombstoneNanos =
         tombstoneNanosByTree.getOrDefault(KeyPaths.getTopLevelName(source), Long.MIN_VALUE);
     for (VersionState state : findCoveredStates(call)) {
@@ -368,6 +414,16 @@ final class VersionModel {
         state.markUnindexed();
       }
     }
+  }
+
+  /** Every earlier write stays listed, and a later one may be hidden. */
+  private void applyAdoption(RecordedCall call) {
+    String path = call.request().key();
+    updateRequiredVersions(call);
+    adoptedPaths.add(path);
+    states.stream()
+        .filter(state -> isConcurrentOrLater(state, call) && isUnder(state.version.key(), path))
+        .forEach(VersionState::markUnindexed);
   }
 
   /** A rename or delete leaves a tombstone at {@code path}, which hides later writes for a time. */

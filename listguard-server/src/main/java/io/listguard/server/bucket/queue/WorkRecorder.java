@@ -81,8 +81,7 @@ public record WorkRecorder(
 
   private void addEarlierWriteImport(Transaction transaction, NamespaceChange.PrefixHidden hidden) {
     NamespacePath path = hidden.position().toPath();
-    if (!isInTemporaryDirectory(hidden.position())
-        && config.exclusivePaths().stream().noneMatch(path::startsWith)) {
+    if (!isInTemporaryDirectory(hidden.position())) {
       var task =
           ImportTask.newBuilder()
               .setDirectoryId(hidden.directoryId())

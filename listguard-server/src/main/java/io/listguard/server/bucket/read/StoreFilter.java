@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -15,6 +16,7 @@ import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
@@ -22,6 +24,8 @@ import io.listguard.server.bucket.rows.FallbackCopies;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.namespace.ModeCache;
+import io.listguard.server.namespace.ModeTable;
 import io.listguard.server.namespace.StoreRecords;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,23 +38,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Removes from the store's answers what retained tombstones hide, and what was written after a
  * directory's cutoff. A common prefix has no date, so a doubtful one is listed until an object in
  * it passes the filter. An object from after the cutoff gives way to the version that it replaced,
- * if that has a fallback copy.
+ * if that has a fallback copy. {@link #withModes} also removes the direct writes that followed the
+ * cutoff of an exclusive path.
  */
 public final class StoreFilter {
   /** Hides no object, and still makes every common prefix doubtful. */
   public static final long LATEST_CUTOFF = Long.MAX_VALUE;
 
+  private static final String RESERVED_PREFIX = NamespacePath.RESERVED_NAME + "/";
   private static final int FIRST_PROBE_KEY_COUNT = 8;
   private static final int MAX_CONCURRENT_PROBES = 128;
   private static final int MAX_CACHED_PREFIXES = 100_000;
 
-  private record Subtree(String prefix, long cutoffSecond) {}
+  private record Subtree(String prefix, long cutoffSecond, long modeCutoffSecond) {}
 
   /** The retained tombstones that can affect one page. */
   private record Tombstones(
@@ -89,19 +96,23 @@ public final class StoreFilter {
 
   /**
    * ListGuard deletes nothing under a displaced prefix before the index has taken over from the
-   * store.
+   * store. Any other prefix gets a retained tombstone when its directory is removed.
    */
   private final Cache<Subtree, Boolean> occupiedSubtrees;
 
+  private final ModeCache modes;
   private final long snapshotTimestamp;
+  private final boolean appliesModes;
 
   public StoreFilter(
       Scheduler scheduler,
       ObjectStore store,
       RetainedTombstones retained,
       ReconcilerMonitor monitor,
-      KeySightings sightings) {
+      KeySightings sightings,
+      ModeCache modes) {
     this.store = store;
+    this.modes = modes;
     this.index = retained.index();
     this.retained = retained;
     this.monitor = monitor;
@@ -110,9 +121,12 @@ public final class StoreFilter {
     occupiedSubtrees =
         Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
     snapshotTimestamp = StoreRecords.NO_SNAPSHOT;
+    appliesModes = false;
   }
 
-  private StoreFilter(StoreFilter origin, long snapshotTimestamp) {
+  private StoreFilter(StoreFilter origin, long snapshotTimestamp, boolean appliesModes) {
+    modes = origin.modes;
+    this.appliesModes = appliesModes;
     store = origin.store;
     index = origin.index;
     retained = origin.retained;
@@ -127,7 +141,12 @@ public final class StoreFilter {
    * Returns a filter that ignores what was added to objects' tombstones after {@code timestamp}.
    */
   public StoreFilter withSnapshot(long timestamp) {
-    return new StoreFilter(this, timestamp);
+    return new StoreFilter(this, timestamp, appliesModes);
+  }
+
+  /** Returns a filter that also hides the direct writes under exclusive paths. */
+  public StoreFilter withModes() {
+    return new StoreFilter(this, snapshotTimestamp, /* appliesModes= */ true);
   }
 
   /** See {@link StoreRecords#filterPage}. */
@@ -135,17 +154,63 @@ public final class StoreFilter {
     if (page.getKeyCount() == 0) {
       return completedFuture(page);
     }
+    return (appliesModes ? modes.readTable() : completedFuture(ModeTable.EMPTY))
+        .thenCompose(
+            table ->
+                removeExclusiveWrites(page, table, cutoffSecond)
+                    .thenCompose(remaining -> filterPage(remaining, table, cutoffSecond, since)));
+  }
+
+  /**
+   * Removes the objects that follow the cutoff of their exclusive path. Those of ListGuard pass as
+   * in a shared directory, so the search under a client's directory ends at its first file.
+   */
+  private CompletableFuture<ListPage> removeExclusiveWrites(
+      ListPage page, ModeTable table, long cutoffSecond) {
+    Set<String> lateKeys =
+        table.isEmpty()
+            ? Set.of()
+            : page.objects().stream()
+                .filter(object -> precedesCutoff(object, cutoffSecond))
+                .filter(object -> !precedesCutoff(object, table.getCutoffSecond(object.key())))
+                .map(ObjectSummary::key)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    if (lateKeys.isEmpty()) {
+      return completedFuture(page);
+    }
+    return retained
+        .rows()
+        .findOwned(lateKeys)
+        .thenApply(
+            owned -> {
+              Set<String> hiddenKeys = Sets.difference(lateKeys, owned.keySet());
+              hiddenKeys.forEach(sightings::addSuspect);
+              return new ListPage(
+                  page.objects().stream()
+                      .filter(object -> !hiddenKeys.contains(object.key()))
+                      .toList(),
+                  page.commonPrefixes(),
+                  page.nextContinuationToken());
+            });
+  }
+
+  private CompletableFuture<ListPage> filterPage(
+      ListPage page, ModeTable table, long cutoffSecond, long since) {
     return new FallbackCopies(retained.rows())
         .findCopies(
             page.objects().stream()
                 .filter(object -> !precedesCutoff(object, cutoffSecond))
                 .map(ObjectSummary::key)
                 .toList())
-        .thenCompose(fallbacks -> filterPage(page, fallbacks, cutoffSecond, since));
+        .thenCompose(fallbacks -> filterPage(page, table, fallbacks, cutoffSecond, since));
   }
 
   private CompletableFuture<ListPage> filterPage(
-      ListPage page, ListMultimap<String, FallbackCopy> fallbacks, long cutoffSecond, long since) {
+      ListPage page,
+      ModeTable table,
+      ListMultimap<String, FallbackCopy> fallbacks,
+      long cutoffSecond,
+      long since) {
     return findTombstones(page)
         .thenCompose(
             tombstones -> {
@@ -167,14 +232,16 @@ public final class StoreFilter {
                       .toList();
               Set<String> emptyPrefixes = ConcurrentHashMap.newKeySet();
               return Futures.runAll(
-                      page.commonPrefixes().stream()
-                          .filter(
-                              prefix ->
-                                  cutoffSecond != StoreRecords.NO_CUTOFF
-                                      || !tombstones.findAbove(prefix, cutoffSecond).isEmpty())
-                          .toList(),
+                      page.commonPrefixes(),
                       prefix ->
-                          isOccupied(new Subtree(prefix, cutoffSecond))
+                          isOccupied(
+                                  new Subtree(
+                                      prefix,
+                                      cutoffSecond,
+                                      prefix.equals(RESERVED_PREFIX)
+                                          ? StoreRecords.NO_CUTOFF
+                                          : table.getCutoffSecond(prefix)),
+                                  tombstones)
                               .thenAccept(
                                   occupied -> {
                                     if (!occupied) {
@@ -257,16 +324,23 @@ public final class StoreFilter {
     return hider.isPresent();
   }
 
-  private CompletableFuture<Boolean> isOccupied(Subtree subtree) {
-    if (occupiedSubtrees.getIfPresent(subtree) != null) {
+  private CompletableFuture<Boolean> isOccupied(Subtree subtree, Tombstones tombstones) {
+    long cutoffSecond = subtree.cutoffSecond();
+    boolean untouched =
+        cutoffSecond == StoreRecords.NO_CUTOFF
+            && tombstones.findAbove(subtree.prefix(), cutoffSecond).isEmpty();
+    if (untouched && subtree.modeCutoffSecond() == StoreRecords.NO_CUTOFF) {
       return completedFuture(true);
     }
-    return hasVisibleObject(subtree.prefix(), subtree.cutoffSecond(), object -> true)
+    boolean cacheable =
+        untouched || (cutoffSecond != StoreRecords.NO_CUTOFF && cutoffSecond != LATEST_CUTOFF);
+    if (cacheable && occupiedSubtrees.getIfPresent(subtree) != null) {
+      return completedFuture(true);
+    }
+    return hasVisibleObject(subtree.prefix(), cutoffSecond, object -> true)
         .thenApply(
             occupied -> {
-              if (occupied
-                  && subtree.cutoffSecond() != StoreRecords.NO_CUTOFF
-                  && subtree.cutoffSecond() != LATEST_CUTOFF) {
+              if (occupied && cacheable) {
                 occupiedSubtrees.put(subtree, true);
               }
               return occupied;

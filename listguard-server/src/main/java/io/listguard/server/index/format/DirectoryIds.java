@@ -19,6 +19,9 @@ public final class DirectoryIds {
   /** No directory has this id. A move of it announces the end of a restore's attempt or phase. */
   public static final long RESTORE_PHASE = 2;
 
+  /** No directory has this id. A move of it announces a change of the directory modes. */
+  public static final long MODE_RULES = 110;
+
   /**
    * No directory has an id from this one to {@link #MAX_PARTITION_COUNT}. The history of those ids
    * holds the puts and deletes that may have changed no entry.

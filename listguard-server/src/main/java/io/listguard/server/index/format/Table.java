@@ -46,6 +46,8 @@ public enum Table {
   TOKENS(26),
   /** Partition 0: one ProtectedPathList. */
   PROTECTED_PATHS(70),
+  /** Partition 0: one ModeRules. */
+  MODE_RULES(110),
   /** The sequence number up to which the partition's log has its deferred prepares. */
   LOGGED_SEQUENCE(30),
   /** Partition 0: exists from before the cluster writes its ownership object. */

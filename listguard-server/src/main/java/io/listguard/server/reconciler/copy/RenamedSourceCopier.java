@@ -106,20 +106,13 @@ public record RenamedSourceCopier(
     List<Rename> exposed = new ArrayList<>();
     Set<String> destinations = new HashSet<>();
     for (Rename rename : renames) {
-      if (mayHaveDirectWriters(rename) || destinations.contains(rename.getSource().getPath())) {
+      if (DirectoryIds.isBacked(rename.getSource().getParent().getDirectoryId())
+          || destinations.contains(rename.getSource().getPath())) {
         exposed.add(rename);
         destinations.add(rename.getDestination().getPath());
       }
     }
     return exposed;
-  }
-
-  private boolean mayHaveDirectWriters(Rename rename) {
-    if (!DirectoryIds.isBacked(rename.getSource().getParent().getDirectoryId())) {
-      return false;
-    }
-    NamespacePath path = NamespacePath.parse(rename.getSource().getPath());
-    return recorder.config().exclusivePaths().stream().noneMatch(path::startsWith);
   }
 
   /** Finds the objects that one request has renamed. */

@@ -80,9 +80,7 @@ public record AdoptedObjectDeleter(
         continue;
       }
       NamespacePath path = NamespacePath.parse(delete.getTarget().getPath());
-      if (recorder.config().exclusivePaths().stream().anyMatch(path::startsWith)) {
-        continue;
-      }
+
       if (delete.getExpectedKind() != Delete.Kind.DIRECTORY) {
         keysByDirectory
             .computeIfAbsent(directoryId, unused -> new LinkedHashSet<>())

@@ -8,7 +8,9 @@ import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.namespace.DirectoryMode;
 import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.ModeCache;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.RetryTokens;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
  * listing may omit a new object that an earlier listing showed.
  */
 public record UnlistedDeleter(
-    NamespaceService namespace, RetainedTombstones retained, StoreClock clock) {
+    NamespaceService namespace, RetainedTombstones retained, StoreClock clock, ModeCache modes) {
   /**
    * Returns true if the path has an entry to delete. Otherwise no earlier version will be shown.
    *
@@ -48,10 +50,16 @@ public record UnlistedDeleter(
    * nothing.
    */
   public CompletableFuture<Long> findReturnDelay(UnlistedDelete request) {
+    NamespacePath path = NamespacePath.parse(request.getPath());
     return request.getMarker()
         ? completedFuture(0L)
-        : isNearestDirectoryMerged(
-                NamespacePath.parse(request.getPath()), namespace.getIndex().getLatestTimestamp())
+        : modes
+            .readTable()
+            .thenCompose(
+                table ->
+                    table.getMode(path, clock.estimateTime()) == DirectoryMode.SHARED
+                        ? isNearestDirectoryMerged(path, namespace.getIndex().getLatestTimestamp())
+                        : completedFuture(false))
             .thenApply(
                 merged -> {
                   StoreTime now = clock.estimateTime();

@@ -1,0 +1,127 @@
+package io.listguard.server.namespace;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.listguard.common.Futures;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Resolves the {@link DirectoryMode} of one attempt of a mutation, and adds what direct writers
+ * need to its plan. The logged response carries the decision to every later attempt.
+ *
+ * <p>Invariant: a plan that treats a path as exclusive commits only if no mode has changed since.
+ */
+final class DirectWriterPlanner {
+  private final Index index;
+  private final NamespaceListener listener;
+  private final List<MutationStep> steps;
+  private final Transaction transaction;
+  private final long timestamp;
+  private final List<NamespaceChange.PrefixHidden> hiddenPrefixes = new ArrayList<>();
+
+  DirectWriterPlanner(
+      Index index,
+      NamespaceListener listener,
+      List<MutationStep> steps,
+      Transaction transaction,
+      long timestamp) {
+    this.index = index;
+    this.listener = listener;
+    this.steps = steps;
+    this.transaction = transaction;
+    this.timestamp = timestamp;
+  }
+
+  /** The listener gets {@code hidden} only if its path is shared. */
+  void addHiddenPrefix(NamespaceChange.PrefixHidden hidden) {
+    hiddenPrefixes.add(hidden);
+  }
+
+  /** Returns {@code response} with the cutoff and the mode of the planned steps. */
+  CompletableFuture<MutationResponse> finishPlan(
+      MutationResponse response, boolean removesDirectory) {
+    List<MutationInputs.Operand> removals =
+        steps.stream()
+            .filter(
+                step -> step instanceof MutationStep.Deletion || step instanceof MutationStep.Move)
+            .map(step -> step.getOperands().get(0))
+            .filter(operand -> DirectoryIds.isBacked(operand.handle().getDirectoryId()))
+            .toList();
+    if (removals.isEmpty() && hiddenPrefixes.isEmpty() && !removesDirectory) {
+      return completedFuture(response);
+    }
+    return listener
+        .readModes()
+        .thenCompose(
+            modes -> {
+              StoreTime now = listener.estimateStoreTime();
+              if (!modes.isEmpty()) {
+                ModeTable.requireUnchanged(transaction, timestamp);
+                if (removesDirectory) {
+                  moveRules(modes, now);
+                }
+              }
+              hiddenPrefixes.stream()
+                  .filter(hidden -> isShared(modes, hidden.position().toPath(), now))
+                  .forEach(hidden -> listener.recordChange(transaction, hidden));
+              List<MutationInputs.Operand> shared =
+                  removals.stream()
+                      .filter(operand -> isShared(modes, operand.path(), now))
+                      .toList();
+              return shared.isEmpty()
+                  ? completedFuture(response)
+                  : needsReturnDelay(shared, modes)
+                      .thenApply(
+                          needed ->
+                              response.toBuilder()
+                                  .setSharedRemoval(true)
+                                  .setCutoffEpochSecond(
+                                      needed ? transaction.getLatestRemovalSecond() : 0)
+                                  .build());
+            });
+  }
+
+  private static boolean isShared(ModeTable modes, NamespacePath path, StoreTime now) {
+    return modes.getMode(path, now) == DirectoryMode.SHARED;
+  }
+
+  /**
+   * A removal covers whole seconds, so without the delay it would also cover a direct write that
+   * follows its return. A released directory may be merged although its parent has been imported.
+   */
+  private CompletableFuture<Boolean> needsReturnDelay(
+      List<MutationInputs.Operand> removals, ModeTable modes) {
+    if (removals.stream().anyMatch(operand -> !modes.listRules(operand.path()).isEmpty())) {
+      return completedFuture(true);
+    }
+    return Futures.mapAll(
+            removals.stream().map(operand -> operand.handle().getDirectoryId()).distinct().toList(),
+            id -> index.getDirectories().isMerged(id, timestamp))
+        .thenApply(results -> results.contains(true));
+  }
+
+  private void moveRules(ModeTable modes, StoreTime now) {
+    if (steps.stream()
+        .allMatch(step -> modes.listRules(step.getOperands().get(0).path()).isEmpty())) {
+      return;
+    }
+    ModeTable.Change change = modes.beginChange();
+    for (MutationStep step : steps) {
+      if (step instanceof MutationStep.Move move) {
+        change.followRename(move.source().path(), move.destination().path(), now.latestSecond());
+      } else if (step instanceof MutationStep.Deletion deletion) {
+        change.followDelete(deletion.target().path());
+      }
+    }
+    if (change.changesRules()) {
+      change.writeTo(transaction);
+    }
+  }
+}

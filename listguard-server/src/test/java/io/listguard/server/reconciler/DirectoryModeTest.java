@@ -1,0 +1,359 @@
+package io.listguard.server.reconciler;
+
+import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.listguard.protocol.wire.CallerWaits;
+import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.Explanation.IndexState;
+import io.listguard.protocol.wire.Finding;
+import io.listguard.protocol.wire.HiddenObject;
+import io.listguard.protocol.wire.ListRequest;
+import io.listguard.protocol.wire.ModeChange;
+import io.listguard.protocol.wire.ModeRule;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.NodeStatus;
+import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.Rename;
+import io.listguard.server.backup.BackupWriter;
+import io.listguard.server.backup.Restore;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.TestBucket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code listguard adopt} and {@code release}. */
+class DirectoryModeTest {
+  private static final List<String> KEYS =
+      List.of("other/f", "t/a/f", "t/a/g", "t/a/h", "t/b/f", "t/b/g");
+
+  private final ReconcilerFixture fixture =
+      new ReconcilerFixture(
+          1, 200, Map.of(), store -> KEYS.forEach(key -> store.putObject(key, key)));
+  private final TestBucket bucket = fixture.bucket;
+
+  @BeforeEach
+  void startReconciler() {
+    bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    fixture.world.runFor(LAG.multipliedBy(3));
+  }
+
+  private MutationResponse deletePath(String path) {
+    var delete = Delete.newBuilder().setTarget(fixture.resolveTarget(path)).setRecursive(true);
+    return fixture.applyMutation(MutationRequest.newBuilder().setDelete(delete));
+  }
+
+  private MutationResponse renamePath(String source, String destination) {
+    var rename =
+        Rename.newBuilder()
+            .setSource(fixture.resolveTarget(source))
+            .setDestination(fixture.resolveTarget(destination));
+    return fixture.applyMutation(MutationRequest.newBuilder().setRename(rename));
+  }
+
+  private static void assertExclusive(MutationResponse response) {
+    assertThat(response.getSharedRemoval()).as("shared_removal").isFalse();
+    assertThat(response.getReturnDelaySeconds()).as("return_delay_seconds").isZero();
+  }
+
+  private static void assertShared(MutationResponse response) {
+    assertThat(response.getReturnDelaySeconds()).as("return_delay_seconds").isPositive();
+  }
+
+  private List<String> listFiles() {
+    return fixture.listKeys().stream().filter(key -> !key.endsWith("/")).toList();
+  }
+
+  private void listDirectory(String path) {
+    fixture.awaitCall(node -> node.listings().list(ListRequest.newBuilder().setPath(path).build()));
+  }
+
+  private IndexState getIndexState(String path) {
+    return fixture.explainPath(path).getIndexState();
+  }
+
+  private List<String> listRules() {
+    return fixture
+        .sendOverlay(OverlayRequest.newBuilder().setListModeRules("/"))
+        .getModeRules()
+        .getRulesList()
+        .stream()
+        .map(DirectoryModeTest::describeRule)
+        .toList();
+  }
+
+  private static String describeRule(ModeRule rule) {
+    return rule.getPath() + (rule.getExclusive() ? " exclusive" : " shared");
+  }
+
+  private void writeDirectly(String... keys) {
+    List.of(keys).forEach(key -> bucket.putObject(key, "direct"));
+    fixture.world.runFor(LAG.plusMillis(1));
+  }
+
+  @Test
+  void callsInAnAdoptedTreeNeitherWaitNorChangeTheBucketBeforeTheirReply() {
+    fixture.adoptPath("/t");
+    Map<String, String> before = bucket.getContents();
+
+    assertExclusive(deletePath("/t/a/f"));
+    assertExclusive(renamePath("/t/a/g", "/t/a/renamed"));
+    assertExclusive(renamePath("/t/b", "/t/c"));
+
+    assertThat(bucket.getContents()).isEqualTo(before);
+    assertThat(fixture.cluster.countRows(Table.FALLBACK_COPY)).isZero();
+    assertShared(deletePath("/other/f"));
+    fixture.assertConvergesTo(
+        Map.of(
+            "other/",
+            "",
+            "t/a/h",
+            "t/a/h",
+            "t/a/renamed",
+            "t/a/g",
+            "t/c/f",
+            "t/b/f",
+            "t/c/g",
+            "t/b/g"));
+  }
+
+  @Test
+  void callsAreSharedUntilTheStoreShowsEveryEarlierWrite() {
+    bucket.putObject("t/new/earlier", "direct");
+    Duration delay = fixture.changeMode(ModeChange.newBuilder().setPath("/t").setExclusive(true));
+    assertThat(delay).isBetween(LAG, LAG.plusSeconds(8));
+
+    listDirectory("/t");
+    fixture.createDirectory("/t/new");
+    assertShared(deletePath("/t/a/f"));
+
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    assertThat(listFiles()).contains("t/new/earlier");
+  }
+
+  @Test
+  void writeJustBeforeTheAdoptionIsListedAndImported() {
+    bucket.putObject("t/a/earlier", "direct");
+    fixture.adoptPath("/");
+
+    assertThat(listFiles()).contains("t/a/earlier");
+    fixture.awaitIdle("/");
+    assertThat(getIndexState("/t/a")).isEqualTo(IndexState.AUTHORITATIVE_DIRECTORY);
+    assertThat(listFiles()).contains("t/a/earlier");
+  }
+
+  @Test
+  void onlyTheUsedDirectoriesOfAnAdoptedTreeAreImported() {
+    fixture.adoptPath("/t");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    assertThat(getIndexState("/t")).isEqualTo(IndexState.UNINDEXED);
+
+    listDirectory("/t/a");
+    listDirectory("/other");
+    fixture.world.runFor(LAG);
+
+    assertThat(getIndexState("/t/a")).isEqualTo(IndexState.AUTHORITATIVE_DIRECTORY);
+    assertThat(getIndexState("/t/b/f")).isEqualTo(IndexState.UNINDEXED);
+    assertThat(getIndexState("/other")).isEqualTo(IndexState.UNINDEXED);
+  }
+
+  @Test
+  void directWriteIsHiddenAndReportedBeforeAndAfterTheFirstUse() {
+    fixture.adoptPath("/t");
+    writeDirectly("t/a/late", "t/new/late");
+
+    assertThat(fixture.runFsck(/* repair= */ false).findings().keySet())
+        .map(Finding::getPath)
+        .anyMatch(path -> path.equals("/t/a/late"))
+        .anyMatch(path -> path.startsWith("/t/new"));
+    for (int i = 0; i < 2; i++) {
+      assertThat(fixture.listKeys()).noneMatch(key -> key.matches(".*(late|new).*"));
+      fixture.awaitIdle("/");
+    }
+    assertThat(getIndexState("/t/a")).isEqualTo(IndexState.AUTHORITATIVE_DIRECTORY);
+    assertThat(
+            fixture
+                .sendOverlay(OverlayRequest.newBuilder().setGetHiddenObjects("/"))
+                .getHiddenObjects()
+                .getObjectsList())
+        .map(HiddenObject::getKey)
+        .contains("t/a/late", "t/new/late");
+  }
+
+  @Test
+  void importShowsTheHiddenWrites() {
+    fixture.adoptPath("/t");
+    writeDirectly("t/a/late", "t/new/late");
+
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/t"));
+    fixture.awaitIdle("/");
+
+    assertThat(listFiles()).contains("t/a/late", "t/new/late");
+  }
+
+  @Test
+  void hiddenWriteStaysAtItsKeyWhenItsDirectoryIsRenamedOrDeleted() {
+    fixture.adoptPath("/t");
+    writeDirectly("t/a/late", "t/b/late");
+
+    renamePath("/t/a", "/moved");
+    deletePath("/t/b");
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(listFiles()).containsExactly("moved/f", "moved/g", "moved/h", "other/f");
+      fixture.awaitIdle("/");
+    }
+    assertThat(bucket.getContents()).containsKeys("t/a/late", "t/b/late");
+  }
+
+  @Test
+  void directoryThatIsRenamedIntoAnAdoptedTreeKeepsItsNewerObjects() {
+    fixture.adoptPath("/t");
+    writeDirectly("other/newer");
+
+    assertShared(renamePath("/other", "/t/other"));
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(listFiles()).contains("t/other/f", "t/other/newer");
+      fixture.awaitIdle("/");
+    }
+  }
+
+  @Test
+  void adoptionFollowsRenamesAndEndsAtTheNewPathWithItsDirectory() {
+    fixture.adoptPath("/t");
+
+    assertExclusive(renamePath("/t", "/u"));
+    assertExclusive(renamePath("/u", "/v"));
+    assertExclusive(deletePath("/v/a/f"));
+    assertThat(listRules()).containsExactly("/t exclusive", "/v exclusive");
+
+    assertExclusive(deletePath("/v"));
+    assertThat(listRules()).containsExactly("/t exclusive");
+  }
+
+  @Test
+  void adoptionOutlastsAnOverwriteOfItsDirectoryAndARestart() {
+    fixture.adoptPath("/t");
+    assertExclusive(deletePath("/t"));
+    fixture.createDirectory("/t");
+    SimulatedCluster.NODE_IDS.forEach(fixture.cluster::restartNode);
+    fixture.world.runFor(LAG);
+
+    assertExclusive(deletePath("/t"));
+  }
+
+  @Test
+  void releasedSubtreeIsSharedInAnAdoptedBucket() {
+    fixture.adoptPath("/");
+    listDirectory("/t");
+    fixture.awaitIdle("/");
+    assertThat(getIndexState("/t")).isEqualTo(IndexState.AUTHORITATIVE_DIRECTORY);
+
+    fixture.releasePath("/t/a");
+    writeDirectly("t/a/late", "t/b/late");
+
+    assertThat(listRules()).containsExactly("/ exclusive", "/t/a shared");
+    assertThat(listFiles()).contains("t/a/late").doesNotContain("t/b/late");
+    fixture.awaitIdle("/");
+    assertThat(getIndexState("/t/a")).isEqualTo(IndexState.MERGED_DIRECTORY);
+    assertShared(deletePath("/t/a/f"));
+    assertExclusive(deletePath("/t/b/f"));
+    assertShared(renamePath("/t", "/u"));
+  }
+
+  @Test
+  void releaseEndsTheAdoptionsUnderItsPath() {
+    fixture.adoptPath("/t/a");
+    fixture.releasePath("/t");
+
+    assertThat(listRules()).isEmpty();
+    assertShared(deletePath("/t/a/f"));
+  }
+
+  @Test
+  void secondAdoptionKeepsItsCutoffExceptInAReleasedSubtree() {
+    fixture.adoptPath("/t");
+    fixture.releasePath("/t/a");
+    writeDirectly("t/a/late", "t/b/late");
+
+    fixture.adoptPath("/t");
+
+    assertThat(listFiles()).contains("t/a/late").doesNotContain("t/b/late");
+    assertExclusive(deletePath("/t/a/f"));
+  }
+
+  @Test
+  void lateCopyOfAnAdoptionDoesNotUndoARelease() {
+    var adoption = ModeChange.newBuilder().setPath("/t").setExclusive(true).setChangeToken(7);
+    fixture.changeMode(adoption);
+    fixture.releasePath("/t");
+
+    fixture.changeMode(adoption);
+
+    assertThat(listRules()).isEmpty();
+  }
+
+  @Test
+  void onlyADirectoryCanBeAdoptedOrReleased() {
+    assertThatThrownBy(() -> fixture.adoptPath("/absent")).hasMessageContaining("/absent");
+    assertThatThrownBy(() -> fixture.releasePath("/absent")).hasMessageContaining("/absent");
+    assertThatThrownBy(() -> fixture.adoptPath("/other/f"))
+        .hasMessageContaining("is not a directory");
+    assertThat(listRules()).isEmpty();
+  }
+
+  @Test
+  void restoreKeepsTheAdoptionAndTheFilesThatFollowedTheBackup(@TempDir Path directory)
+      throws IOException {
+    var connection = new FixtureBackupConnection(() -> fixture);
+    fixture.adoptPath("/t");
+    BackupWriter.writeBackup(connection, directory.resolve("backup"));
+    fixture.putFile("/t/a/later", "later");
+    fixture.awaitIdle("/");
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+
+    Restore.restoreBackup(connection, directory.resolve("backup"), difference -> {});
+
+    assertThat(listRules()).containsExactly("/t exclusive");
+    assertThat(listFiles()).containsAll(KEYS).contains("t/a/later");
+    assertExclusive(deletePath("/t/b/f"));
+  }
+
+  @Test
+  void statusNamesTheTreesWhereCallersWaitUntilTheyAreAdopted() {
+    deletePath("/t/a/f");
+    assertThat(listWaits())
+        .map(CallerWaits::getPath, CallerWaits::getCallCount)
+        .containsExactly(tuple("/t/a", 1L));
+    assertThat(listWaits().get(0).getTotalMillis()).isGreaterThanOrEqualTo(1000);
+
+    fixture.adoptPath("/t");
+
+    assertThat(listWaits()).isEmpty();
+  }
+
+  private List<CallerWaits> listWaits() {
+    return SimulatedCluster.NODE_IDS.stream()
+        .flatMap(
+            nodeId -> {
+              var status = NodeStatus.newBuilder();
+              fixture.cluster.getNode(nodeId).services().reconciler().fillStatus(status);
+              fixture.world.runFor(Duration.ofSeconds(1));
+              fixture.cluster.getNode(nodeId).services().reconciler().fillStatus(status.clear());
+              return status.getReconciler().getCallerWaitsList().stream();
+            })
+        .toList();
+  }
+}
