@@ -1,12 +1,18 @@
 package io.listguard.hadoop;
 
+import io.listguard.client.HadoopKeys;
 import io.listguard.launcher.LocalCluster;
+import io.listguard.protocol.wire.AdminRequest;
+import io.listguard.protocol.wire.Principal;
+import io.listguard.protocol.wire.Right;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Random;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -51,6 +57,13 @@ final class SharedCluster {
     configuration.addResource(
         new org.apache.hadoop.fs.Path(
             CLUSTER.getEnvironment().get("HADOOP_CONF_DIR"), "core-site.xml"));
+    // A program gets the credentials from its environment, which this JVM cannot change.
+    HadoopKeys.VARIABLES_BY_KEY.forEach(
+        (key, variable) -> {
+          if (CLUSTER.getEnvironment().containsKey(variable)) {
+            configuration.setIfUnset(key, CLUSTER.getEnvironment().get(variable));
+          }
+        });
     return configuration;
   }
 
@@ -60,5 +73,15 @@ final class SharedCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static String createToken(Right right, String path) throws IOException {
+    var principal =
+        Principal.newBuilder()
+            .setTokenId(HexFormat.of().toHexDigits(new Random().nextLong()))
+            .setName("job");
+    principal.addGrantsBuilder().setRight(right).setPath(path);
+    var request = AdminRequest.newBuilder().setCreateToken(principal).build();
+    return getFileSystem().getClient().sendAdmin(request, Duration.ofSeconds(30)).getToken();
   }
 }

@@ -3,6 +3,7 @@ package io.listguard.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.google.common.xml.XmlEscapers;
 import io.listguard.client.HadoopKeys;
@@ -12,16 +13,30 @@ import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.NodeSettings;
 import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** Derives {@code cluster.env} and {@code core-site.xml} from the settings of the processes. */
+/**
+ * Derives the clients' files from the settings of the processes. Only {@code cluster.env}, which is
+ * the operator's, has credentials. {@code client.env} and {@code core-site.xml} are for any user.
+ */
 final class ClientFiles {
   private static final String HADOOP_DIRECTORY = "hadoop";
+  private static final String TOKEN_VARIABLE = "LISTGUARD_TOKEN";
+  private static final String METADATA_VARIABLE = "AWS_EC2_METADATA_DISABLED";
+  private static final Set<String> CREDENTIAL_VARIABLES =
+      Set.of(
+          TOKEN_VARIABLE,
+          METADATA_VARIABLE,
+          S3Config.getVariable(S3Config.ACCESS_KEY.key()),
+          S3Config.getVariable(S3Config.SECRET_KEY.key()),
+          S3Config.getVariable(S3Config.SESSION_TOKEN.key()));
 
   private ClientFiles() {}
 
@@ -36,7 +51,7 @@ final class ClientFiles {
             .map(settings -> NodeSettings.getAdvertisedAddress(settings).toString())
             .collect(joining(",")));
     variables.put(
-        "LISTGUARD_TOKEN",
+        TOKEN_VARIABLE,
         new TokenSigner(node.get(NodeSettings.SECRET)).createToken(TokenSigner.INITIAL_ADMIN));
     variables.put(
         "LISTGUARD_STATUS_URL",
@@ -53,7 +68,7 @@ final class ClientFiles {
     variables.put("LISTGUARD_URI", "listguard://" + store.bucket());
     variables.put("HADOOP_CONF_DIR", directory.resolve(HADOOP_DIRECTORY).toString());
     if (store.credentialsProvider().isEmpty()) {
-      variables.put("AWS_EC2_METADATA_DISABLED", "true");
+      variables.put(METADATA_VARIABLE, "true");
     }
     return ImmutableMap.copyOf(variables);
   }
@@ -87,8 +102,16 @@ final class ClientFiles {
   static void writeFiles(Path directory, List<ClusterProcess> processes) throws IOException {
     Map<String, String> variables = createEnvironment(directory, processes);
     PrivateFiles.writeText(directory.resolve("cluster.env"), formatShellScript(variables));
+    Map<String, String> shared = Maps.filterEntries(variables, entry -> !isCredential(entry));
+    PrivateFiles.writeText(directory.resolve("client.env"), formatShellScript(shared));
     PrivateFiles.writeText(
-        directory.resolve(HADOOP_DIRECTORY).resolve("core-site.xml"), formatCoreSite(variables));
+        directory.resolve(HADOOP_DIRECTORY).resolve("core-site.xml"), formatCoreSite(shared));
+  }
+
+  private static boolean isCredential(Map.Entry<String, String> variable) {
+    return CREDENTIAL_VARIABLES.contains(variable.getKey())
+        || (variable.getKey().equals(S3Config.getVariable(S3Config.PROXY.key()))
+            && URI.create(variable.getValue()).getUserInfo() != null);
   }
 
   private static String formatShellScript(Map<String, String> variables) {

@@ -7,6 +7,7 @@ import io.listguard.server.rpc.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +41,23 @@ class ClusterBuilderTest {
     changeSecret(SECRET + "2");
     assertThat(readGatewayToken())
         .isEqualTo(new TokenSigner(SECRET + "2").createToken(TokenSigner.GATEWAY));
+  }
+
+  @Test
+  void onlyTheOperatorsFileHasCredentials() throws IOException {
+    configureCluster("store.proxy", "http://user:proxy-password@127.0.0.1:1");
+    Map<String, String> variables = LocalCluster.open(directory).getEnvironment();
+    String[] credentials = {
+      variables.get("LISTGUARD_TOKEN"), variables.get("AWS_SECRET_ACCESS_KEY"), "proxy-password"
+    };
+
+    assertThat(directory.resolve("cluster.env")).content().contains(credentials);
+    for (String name : List.of("hadoop/core-site.xml", "client.env")) {
+      assertThat(directory.resolve(name))
+          .content()
+          .contains(variables.get("LISTGUARD_ENDPOINTS"))
+          .doesNotContain(credentials);
+    }
   }
 
   @Test
