@@ -2,10 +2,14 @@ package io.listguard.hadoop;
 
 import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 
+import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
+import io.listguard.protocol.JobDirectories;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -34,11 +38,24 @@ final class CommitterJob {
         AtomicCommitterFactory.class.getName());
   }
 
+  /** Includes the staged files, which a listing of {@code path} omits. */
   static List<String> listFiles(String path) throws IOException {
-    return SharedCluster.getFileSystem().getClient().list(path, ListOptions.RECURSIVE).stream()
-        .filter(entry -> !entry.isDirectory())
-        .map(ListingEntry::name)
-        .toList();
+    ListGuardClient client = SharedCluster.getFileSystem().getClient();
+    List<String> files = new ArrayList<>();
+    for (ListingEntry entry : client.list(path, ListOptions.RECURSIVE)) {
+      if (!entry.isDirectory()) {
+        files.add(entry.name());
+      } else if (JobDirectories.isAttemptDirectory(
+          NamespacePath.parse(path + "/" + entry.name()))) {
+        for (String child : List.of("_attempts", "_committed", "_output", "_sealed")) {
+          String directory = entry.name() + "/" + child;
+          if (client.exists(path + "/" + directory)) {
+            listFiles(path + "/" + directory).forEach(file -> files.add(directory + "/" + file));
+          }
+        }
+      }
+    }
+    return files;
   }
 
   TaskAttemptContext createContext(int task) {

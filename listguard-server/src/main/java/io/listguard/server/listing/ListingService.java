@@ -5,6 +5,7 @@ import io.listguard.server.index.common.MemoryBudget;
 import com.google.common.cache.Cache;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.listing.ListingBlock;
@@ -173,6 +174,7 @@ public final class ListingService {
   private boolean shouldUseCache(PageQuery query, long directoryId) {
     return query.maxEntryCount() >= MIN_CACHED_LIMIT
         && !query.recursive()
+        && !JobDirectories.isAttemptDirectory(query.path())
         && query.namePrefix().isEmpty()
         && (query.startAfter().isEmpty() || cache.hasSnapshot(directoryId, query.includeEtags()));
   }
@@ -229,7 +231,9 @@ public final class ListingService {
 
   private CompletableFuture<Page> readLocation(
       PageQuery query, Location location, long timestamp, boolean firstPage) {
-    if (location instanceof Location.Directory found && !query.recursive()) {
+    if (location instanceof Location.Directory found
+        && !query.recursive()
+        && !JobDirectories.isAttemptDirectory(query.path())) {
       Optional<EncodedListing> cached =
           cache.findListing(found.directory().getId(), query.includeEtags(), timestamp);
       if (cached.isPresent()) {

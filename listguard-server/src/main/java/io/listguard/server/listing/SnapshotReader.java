@@ -4,11 +4,13 @@ import io.listguard.server.index.common.MemoryBudget;
 
 import com.google.common.cache.Cache;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.coordinator.DirectoryReader;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.Overlay;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens any path at a given timestamp, and keeps merged directories between two pages. */
@@ -53,6 +55,9 @@ final class SnapshotReader {
       long timestamp,
       int entryLimit,
       int windowSize) {
+    if (JobDirectories.isAttemptDirectory(path)) {
+      return openAsEmpty(path, location, range, timestamp);
+    }
     if (!(location instanceof Location.Directory found)) {
       return openMerged(path, location, range, windowSize, timestamp);
     }
@@ -66,6 +71,16 @@ final class SnapshotReader {
                     : scanner
                         .openScan(directoryId, range, includeEtags, timestamp, entryLimit)
                         .thenApply(scan -> new PathContents.Authoritative(location, scan)));
+  }
+
+  private CompletableFuture<PathContents> openAsEmpty(
+      NamespacePath path, Location location, KeyRange range, long timestamp) {
+    var empty =
+        new PathContents.Merged(location, List.of(), /* whole= */ false, /* nextKey= */ null);
+    return location instanceof Location.Directory
+        ? CompletableFuture.completedFuture(empty)
+        : openMerged(path, location, range, /* windowSize= */ 1, timestamp)
+            .thenApply(contents -> contents instanceof PathContents.Merged ? empty : contents);
   }
 
   /** ListGuard removes a marker from the store only after its directory has got an entry. */
