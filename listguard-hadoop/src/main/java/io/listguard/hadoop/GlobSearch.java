@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import io.listguard.hadoop.commit.AtomicCommitter;
+import io.listguard.protocol.JobDirectories;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,8 +62,7 @@ record GlobSearch(
                   child ->
                       names.accept(child.getPath())
                           && (child.isDirectory()
-                              ? !AtomicCommitter.isHiddenFromGlob(
-                                  child.getPath().getName(), component)
+                              ? !isHidden(child.getPath().getName(), component)
                               : matchesFiles));
           paths = Lists.transform(listed, FileStatus::getPath);
         } else {
@@ -81,6 +80,14 @@ record GlobSearch(
     return matches.isEmpty() && !hasWildcard
         ? null
         : matches.stream().sorted().toArray(FileStatus[]::new);
+  }
+
+  /**
+   * Returns whether {@code name} is a job's directory and {@code component} does not start with an
+   * underscore. Spark reads the matches of a glob even if their names are hidden.
+   */
+  private static boolean isHidden(String name, String component) {
+    return !component.startsWith("_") && JobDirectories.isJobName(name);
   }
 
   /** Matches a {@link #SINGLE_STAR} pattern without Hadoop's slower regular expression. */

@@ -1,8 +1,6 @@
 package io.listguard.hadoop.commit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
@@ -11,6 +9,7 @@ import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.ListGuardFileSystem;
 import io.listguard.hadoop.spark.SparkJobIds;
+import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
@@ -31,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Publishes all files of a job's output at one instant. They are staged beside the output
- * directory, in {@code _temporary-JOB-HASH}, where the hash is of the output's name:
+ * directory, in one of the {@link JobDirectories}:
  *
  * <pre>
  * _JOB_ATTEMPT/_started/                        created by the one job that owns this id
@@ -50,8 +48,6 @@ import org.slf4j.LoggerFactory;
  */
 public class AtomicCommitter extends FileOutputCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(AtomicCommitter.class);
-  private static final String STAGING_PREFIX = PENDING_DIR_NAME + "-";
-  private static final Pattern STAGING_NAME = Pattern.compile(STAGING_PREFIX + ".+-[0-9a-f]{16}");
 
   private enum JobState {
     /** This instance has not set up the job, though another one may have. */
@@ -91,27 +87,21 @@ public class AtomicCommitter extends FileOutputCommitter {
     jobDirectory = getJobDirectory(outputDirectory, jobId);
     jobAttempt = context.getConfiguration().getInt(MRJobConfig.APPLICATION_ATTEMPT_ID, 0);
     String jobPath = fileSystem.toClientPath(jobDirectory);
-    jobAttemptPath = jobPath + "/_" + jobAttempt;
+    jobAttemptPath = jobPath + "/" + JobDirectories.formatAttemptName(jobAttempt);
     jobMarker = new Move(getStagingPath("sealed"), jobPath + "/_published");
     jobCommit = new MarkedBatch(client, jobMarker);
     attemptDirectory =
-        new Path(jobDirectory, "_" + jobAttempt + "/_attempts/" + context.getTaskAttemptID());
+        new Path(
+            jobDirectory,
+            JobDirectories.formatAttemptName(jobAttempt)
+                + "/_attempts/"
+                + context.getTaskAttemptID());
   }
 
-  /** The output's name is hashed, because Spark reads a directory whose name contains "=". */
   static Path getJobDirectory(Path output, String jobId) {
-    long nameHash = Hashing.sha256().hashString(output.getName(), UTF_8).asLong();
     return new Path(
         Objects.requireNonNullElse(output.getParent(), output),
-        "%s%s-%016x".formatted(STAGING_PREFIX, jobId, nameHash));
-  }
-
-  /**
-   * Returns whether {@code name} is a staging directory and {@code globComponent} does not start
-   * with an underscore. Spark reads the matches of a glob even if their names are hidden.
-   */
-  public static boolean isHiddenFromGlob(String name, String globComponent) {
-    return !globComponent.startsWith("_") && STAGING_NAME.matcher(name).matches();
+        JobDirectories.formatName(output.getName(), jobId));
   }
 
   /** Returns the rules of the job commit, or throws to refuse it. Every new plan calls it again. */
@@ -202,16 +192,15 @@ public class AtomicCommitter extends FileOutputCommitter {
 
   /** Returns the client paths of the staging directories of all jobs that write {@code output}. */
   static List<String> listJobPaths(ListGuardFileSystem fileSystem, Path output) throws IOException {
-    Path example = getJobDirectory(output, "");
-    String hashSuffix = example.getName().substring(example.getName().lastIndexOf('-'));
+    Path parent = Objects.requireNonNullElse(output.getParent(), output);
     return fileSystem
         .getClient()
         .list(
-            fileSystem.toClientPath(example.getParent()),
-            ListOptions.CHILDREN.withNamePrefix(STAGING_PREFIX))
+            fileSystem.toClientPath(parent),
+            ListOptions.CHILDREN.withNamePrefix(JobDirectories.NAME_PREFIX))
         .stream()
-        .filter(job -> job.name().endsWith(hashSuffix))
-        .map(job -> fileSystem.toClientPath(new Path(example.getParent(), job.name())))
+        .filter(job -> JobDirectories.isJobName(job.name(), output.getName()))
+        .map(job -> fileSystem.toClientPath(new Path(parent, job.name())))
         .toList();
   }
 
@@ -361,7 +350,8 @@ public class AtomicCommitter extends FileOutputCommitter {
     }
     SparkJobIds.setJobId(outputDirectory, null);
     for (int attempt = jobAttempt; attempt >= 0; attempt--) {
-      fileSystem.delete(new Path(jobDirectory, "_" + attempt), /* recursive= */ true);
+      fileSystem.delete(
+          new Path(jobDirectory, JobDirectories.formatAttemptName(attempt)), /* recursive= */ true);
     }
     deleteIfEmpty(jobDirectory);
     deleteStockFiles(context);

@@ -13,13 +13,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.UUID;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
-import org.apache.hadoop.mapreduce.TaskAttemptID;
-import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
-import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 
 /**
  * Makes the job commit of version 1 of the stock committer one batch, for jobs that offer no choice
@@ -29,6 +25,8 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
  * the output. The listing returns one directory with a marker instead. The rename of that marker,
  * or of its directory if the output is absent, names the output, and publishes the files of all
  * tasks there.
+ *
+ * <p>Every rename loads this class, so it must link without MapReduce on the class path.
  */
 public record StockJobCommit(ListGuardFileSystem fileSystem) {
   private static final String TASK_FILTER_CLASS =
@@ -107,18 +105,7 @@ public record StockJobCommit(ListGuardFileSystem fileSystem) {
         throw e;
       }
       remainingPaths.addFirst(mergedPath);
-      mergeFileByFile(remainingPaths, outputPath);
-    }
-  }
-
-  /** A task commit of version 2 is the stock committer's public way to merge a directory. */
-  private void mergeFileByFile(Iterable<String> sources, Path output) throws IOException {
-    var configuration = new Configuration(fileSystem.getConf());
-    configuration.setInt(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, 2);
-    var context = new TaskAttemptContextImpl(configuration, new TaskAttemptID());
-    var committer = new FileOutputCommitter(output, context);
-    for (String source : sources) {
-      committer.commitTask(context, fileSystem.makeQualified(new Path(source)));
+      FileByFileMerge.mergeDirectories(fileSystem, remainingPaths, outputPath);
     }
   }
 }

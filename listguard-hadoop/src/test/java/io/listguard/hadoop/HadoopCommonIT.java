@@ -1,0 +1,67 @@
+package io.listguard.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.listguard.protocol.wire.Right;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
+
+/** Runs a program with the generated core-site.xml, and without MapReduce or Spark. */
+class HadoopCommonIT {
+  private final String directory = SharedCluster.createUniquePath();
+  private final Map<String, String> environment =
+      new HashMap<>(SharedCluster.CLUSTER.getEnvironment());
+
+  @Test
+  void everyCallWorks() throws Exception {
+    assertThat(runCalls("all"))
+        .containsExactly(
+            "renamed true",
+            "read row",
+            "length 5",
+            "listed 1",
+            "filtered 1",
+            "iterated true",
+            "located true",
+            "matched 1",
+            "counted 1",
+            "length 0",
+            "deleted true");
+  }
+
+  @Test
+  void programHasTheRightsOfItsOwnToken() throws Exception {
+    SharedCluster.getFileSystem().mkdirs(new Path(directory));
+    environment.put("LISTGUARD_TOKEN", SharedCluster.createToken(Right.RIGHT_READ, directory));
+
+    assertThat(runCalls("delete")).containsExactly("denied");
+  }
+
+  private List<String> runCalls(String calls) throws Exception {
+    List<String> classPath =
+        new ArrayList<>(
+            List.of(
+                environment.get("HADOOP_CONF_DIR"), Programs.SHADED_JAR, "target/test-classes"));
+    Splitter.on(File.pathSeparator)
+        .splitToStream(System.getProperty("java.class.path"))
+        .filter(
+            entry ->
+                new File(entry)
+                    .getName()
+                    .matches("(?!listguard|spark|scala|hadoop-mapreduce).*\\.jar"))
+        .forEach(classPath::add);
+    return Programs.runJava(
+        environment,
+        "-cp",
+        String.join(File.pathSeparator, classPath),
+        FileSystemCalls.class.getName(),
+        calls,
+        SharedCluster.getUri() + directory);
+  }
+}
