@@ -322,6 +322,9 @@ public class ListGuardFileSystem extends FileSystem {
     statistics.incrementWriteOps(1);
     String target = toClientPath(path);
     try {
+      if (recursive) {
+        OverwritePolicy.checkRecursiveDelete(this, target);
+      }
       if (!target.equals("/")) {
         client.delete(
             target, recursive ? DeleteMode.RECURSIVE : DeleteMode.FILE_OR_EMPTY_DIRECTORY);

@@ -2,6 +2,7 @@ package io.listguard.hadoop;
 
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
 import io.listguard.hadoop.spark.AtomicCommitProtocol;
+import io.listguard.protocol.JobDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
@@ -35,6 +36,8 @@ import scala.collection.immutable.Map$;
  * DIRECTORY FORMAT}
  */
 public final class ConcurrentSparkJobs {
+  static final String TABLE_TOKEN_PROPERTY = "table.token";
+
   private static volatile CompletableFuture<Void> slowTaskStarted;
   private static volatile CompletableFuture<Void> fastJobEnded;
 
@@ -68,6 +71,8 @@ public final class ConcurrentSparkJobs {
       program.dropTableBeforeNewEntry();
       program.overwriteTablesWithStockCommitter();
       program.overwritePathsWithStockCommitter();
+      program.overwriteWithoutStaging();
+      program.overwriteWithTableToken();
       program.runKnownIssues();
     } finally {
       spark.stop();
@@ -395,6 +400,13 @@ public final class ConcurrentSparkJobs {
   }
 
   private void runKnownIssues() {
+    table = "ignore_beside_killed_job";
+    runPair(
+        () -> save("slow", "1", "ignore"),
+        () -> createWriter("killed", "1", "append").save(getPath() + "/_temporary-killed"));
+  }
+
+  private void overwriteWithoutStaging() {
     table = "own_protocol_overwrite";
     save("old", "0", "errorifexists");
     SparkSession session = spark.newSession();
@@ -404,15 +416,9 @@ public final class ConcurrentSparkJobs {
             "spark.sql.sources.commitProtocolClass",
             SQLHadoopMapReduceCommitProtocol.class.getName());
     runAlone(() -> createOverwrite(session.sql(select("failing", "0"))).save(getPath()));
-
-    table = "stock_path_beside_append";
-    save("old", "0", "errorifexists");
-    runPair(this::failSlowStockOverwrite, () -> save("fast", "2", "append"));
-
-    table = "ignore_beside_killed_job";
-    runPair(
-        () -> save("slow", "1", "ignore"),
-        () -> createWriter("killed", "1", "append").save(getPath() + "/_temporary-killed"));
+    session.conf().set("fs.listguard.impl.disable.cache", "true");
+    session.conf().set(OverwritePolicy.DELETE_FIRST_KEY, "true");
+    runAlone(() -> createOverwrite(session.sql(select("new", "1"))).save(getPath()));
 
     createTable("failed_library_table_overwrite");
     new FutureTask<>(
@@ -423,6 +429,20 @@ public final class ConcurrentSparkJobs {
             null)
         .run();
     System.out.println(table + " exists=" + spark.catalog().tableExists(table));
+  }
+
+  /** The token may write {@code DIRECTORY/table_token} and nothing else. */
+  private void overwriteWithTableToken() {
+    table = "table_token";
+    save("old", "0", "errorifexists");
+    for (String job : List.of("failing", "new")) {
+      runAlone(
+          () ->
+              createWriter(job, "1", "overwrite")
+                  .option("fs.listguard.impl.disable.cache", "true")
+                  .option("fs.listguard.token", System.getProperty(TABLE_TOKEN_PROPERTY))
+                  .save(getPath()));
+    }
   }
 
   /** A format of another library that is not a file format, and whose writes fail. */
@@ -472,11 +492,40 @@ public final class ConcurrentSparkJobs {
                   .save(getPath()));
     }
 
+    table = "stock_path_beside_append";
+    save("old", "0", "errorifexists");
+    runPair(this::failSlowStockOverwrite, () -> save("fast", "2", "append"));
+
+    // A driver that is killed while its tasks run leaves what a reader sees at that time.
+    table = "running_stock_overwrite";
+    save("old", "0", "errorifexists");
+    runPair(
+        () -> saveWithStockCommitter("slow", "1", 2),
+        () -> System.out.println(table + " running " + readRows()));
+
+    createTable("stock_partition");
+    insert("INTO %s", "old", "1");
+    SparkSession session = spark.newSession();
+    session.conf().set("mapreduce.fileoutputcommitter.algorithm.version", "2");
+    for (String job : List.of("failing", "new")) {
+      runAlone(
+          () -> {
+            session.sql("INSERT OVERWRITE " + table + " PARTITION (day=1) " + select(job, ""));
+            spark.catalog().refreshTable(table);
+          });
+    }
+
     createTable("stock_custom_location");
     spark.sql("ALTER TABLE %s ADD PARTITION (day=1) LOCATION '%s_1'".formatted(table, getPath()));
     insert("INTO %s", "old", "1");
     runAlone(() -> insert("OVERWRITE %s", "failing", "1"));
     runAlone(() -> insert("OVERWRITE %s", "new", "1"));
+    table = "";
+    System.out.println(
+        "job directories "
+            + listNames().stream()
+                .filter(name -> JobDirectories.isJobName(name, "stock_custom_location"))
+                .count());
   }
 
   private void failSlowStockOverwrite() {

@@ -24,27 +24,6 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "K13", failure = "stock_path_beside_append failed fast/2")
-  void failedStockOverwriteBesideAnAppendKeepsTheOldRows() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("stock_path_beside_append failed fast/2 old/0");
-  }
-
-  @Test
-  @Tag("external-clients")
-  @KnownIssue(id = "K13", failure = "own_protocol_overwrite failed \"")
-  void failedOverwriteWithSparksOwnProtocolKeepsTheOldRows() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("own_protocol_overwrite failed old/0");
-  }
-
-  @Test
-  @Tag("external-clients")
-  @KnownIssue(id = "K2", failure = "failed_library_table_overwrite exists=false")
-  void failedSaveAsTableOfAnotherLibraryKeepsTheOldTable() throws Exception {
-    assertThat(getSpark3Outcomes()).contains("failed_library_table_overwrite exists=true");
-  }
-
-  @Test
-  @Tag("external-clients")
   void overwritesKeepTheirTablesInAHiveMetastore() throws Exception {
     assertThat(SparkPrograms.getSpark3Output("HiveCatalogJobs"))
         .startsWith(
@@ -92,9 +71,9 @@ class ConcurrentSparkJobsIT {
     return SparkPrograms.getSpark3Output("ConcurrentSparkJobs");
   }
 
-  /** The last four outcomes have their own tests. */
+  /** The last outcome has its own test. */
   private static void checkOutcomes(List<String> outcomes) {
-    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 4)) + "\n")
+    assertThat(String.join("\n", outcomes.subList(0, outcomes.size() - 1)) + "\n")
         .isEqualTo(
             """
             new_path_overwrite succeeded slow/1 slow/2
@@ -168,8 +147,19 @@ class ConcurrentSparkJobsIT {
             stock_path names=[_SUCCESS, day=1]
             stock_path failed static/1
             stock_path failed dynamic/1
+            stock_path_beside_append failed fast/2 old/0
+            running_stock_overwrite running old/0
+            running_stock_overwrite succeeded slow/1
+            stock_partition failed old/0 old/1
+            stock_partition succeeded new/1 old/0
             stock_custom_location failed old/0 old/1
             stock_custom_location succeeded new/1
+            job directories 0
+            own_protocol_overwrite failed old/0
+            own_protocol_overwrite succeeded new/1
+            failed_library_table_overwrite exists=true
+            table_token failed old/0
+            table_token succeeded new/1
             """);
   }
 }

@@ -6,15 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.listguard.hadoop.commit.AtomicCommitter;
-import io.listguard.protocol.wire.AdminRequest;
-import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Right;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
@@ -86,7 +81,8 @@ class DefaultCommitterIT {
   void jobThatCannotWriteBesideItsOutputKeepsTheStockCommitter() throws IOException {
     SharedCluster.getFileSystem().mkdirs(new Path(parent));
     CommitterJob job = createSubmittedJob(parent + "/table");
-    job.configuration.set("fs.listguard.token", createToken(parent + "/table"));
+    job.configuration.set(
+        "fs.listguard.token", SharedCluster.createToken(Right.RIGHT_WRITE, parent + "/table"));
     job.configuration.setBoolean("fs.listguard.impl.disable.cache", true);
 
     assertThat(job.createCommitter(0)).isExactlyInstanceOf(FileOutputCommitter.class);
@@ -140,18 +136,5 @@ class DefaultCommitterIT {
         SharedCluster.createConfiguration().get(CommitterDefaults.FACTORY_KEY));
     job.configuration.set(MRJobConfig.MAPREDUCE_JOB_DIR, "/submitted");
     return job;
-  }
-
-  private static String createToken(String writablePath) throws IOException {
-    var principal =
-        Principal.newBuilder()
-            .setTokenId(HexFormat.of().toHexDigits(new Random().nextLong()))
-            .setName("job");
-    principal.addGrantsBuilder().setRight(Right.RIGHT_WRITE).setPath(writablePath);
-    var request = AdminRequest.newBuilder().setCreateToken(principal).build();
-    return SharedCluster.getFileSystem()
-        .getClient()
-        .sendAdmin(request, Duration.ofSeconds(30))
-        .getToken();
   }
 }

@@ -103,11 +103,13 @@ public final class DefaultCommitterJobs {
     }
   }
 
-  /** Runs in a task. Only the atomic committer stages a job beside its output. */
+  /** Runs in a task. Only the atomic committer creates {@code _started}. */
   public static String recordCommitter(long unusedRowId) throws IOException {
     FileSystem fileSystem = directory.getFileSystem(new Configuration());
     committerName =
-        fileSystem.globStatus(new Path(directory, "_temporary-*")).length > 0 ? "atomic" : "stock";
+        fileSystem.globStatus(new Path(directory, "_temporary-*/_0/_started")).length > 0
+            ? "atomic"
+            : "stock";
     return committerName;
   }
 

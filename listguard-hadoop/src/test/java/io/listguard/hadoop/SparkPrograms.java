@@ -1,5 +1,6 @@
 package io.listguard.hadoop;
 
+import io.listguard.protocol.wire.Right;
 import java.io.File;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,8 @@ final class SparkPrograms {
       for (String artifact : artifacts) {
         classPath.add(Programs.resolveSpark(artifact, run.version()));
       }
+      String directory = SharedCluster.createUniquePath() + "/" + run.program();
+      String tableToken = SharedCluster.createToken(Right.RIGHT_WRITE, directory + "/table_token");
       OUTPUTS.put(
           run,
           Programs.runSpark(
@@ -44,8 +47,9 @@ final class SparkPrograms {
               // That level has a code cache of 48 MiB, whose overflow is reported on standard
               // output.
               "-XX:ReservedCodeCacheSize=240m",
+              "-D" + ConcurrentSparkJobs.TABLE_TOKEN_PROPERTY + "=" + tableToken,
               SparkPrograms.class.getPackageName() + "." + run.program(),
-              SharedCluster.getUri() + SharedCluster.createUniquePath() + "/" + run.program(),
+              SharedCluster.getUri() + directory,
               "parquet"));
     }
     return OUTPUTS.get(run);

@@ -15,7 +15,8 @@ public final class Grants {
 
   /**
    * Throws {@code PERMISSION_DENIED} unless {@code path} is at or under a path with the {@code
-   * required} right or, with {@code allowAncestors}, above one.
+   * required} right or, with {@code allowAncestors}, above one. The write right on a path also
+   * covers the {@link JobDirectories} of that path.
    */
   public static void checkPath(
       Principal principal, Right required, NamespacePath path, boolean allowAncestors) {
@@ -23,6 +24,11 @@ public final class Grants {
       NamespacePath granted = NamespacePath.parse(grant.getPath());
       if (includesRight(grant, required)
           && (path.startsWith(granted) || (allowAncestors && granted.startsWith(path)))) {
+        return;
+      }
+      if (includesRight(grant, Right.RIGHT_WRITE)
+          && required != Right.RIGHT_ADMIN
+          && JobDirectories.isStagedFor(path, granted)) {
         return;
       }
     }

@@ -1,6 +1,5 @@
 package io.listguard.hadoop.commit;
 
-
 import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;

@@ -73,7 +73,7 @@ public final class DefaultCommitterFactory extends PathOutputCommitterFactory {
   }
 
   /** Renames a name that does not exist, which the index authorizes before it looks it up. */
-  public static boolean isWritable(ListGuardFileSystem fileSystem, Path directory)
+  private static boolean isWritable(ListGuardFileSystem fileSystem, Path directory)
       throws IOException {
     String absentPath = fileSystem.toClientPath(new Path(directory, "_" + UUID.randomUUID()));
     try {

@@ -1,18 +1,22 @@
 package io.listguard.hadoop.spark;
 
-import io.listguard.client.ListGuardException;
 import io.listguard.hadoop.CommitterDefaults;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.commit.DirectoryBackup;
-import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.hadoop.OverwritePolicy;
+import io.listguard.hadoop.commit.StagedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitterFactory;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.spark.internal.io.FileNameSpec;
 import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +39,10 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
   private final boolean atomic;
   private final List<Path> deletedPaths = new ArrayList<>();
 
-  /** Only a write that is not atomic has any, and its tasks do not get this object. */
-  private final transient List<DirectoryBackup> backups = new ArrayList<>();
+  /** The output of an overwrite that is not atomic. Its tasks do not get this object. */
+  private transient @Nullable StagedDirectory stagedDirectory;
+
+  private boolean isAborted;
 
   /** Spark reads them just before it creates the protocol, and may shuffle before the job setup. */
   private final transient @Nullable List<Path> initialPartitionPaths;
@@ -70,13 +76,12 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   @Override
   public OutputCommitter setupCommitter(TaskAttemptContext context) {
-    if (!atomic) {
-      OutputCommitter committer = super.setupCommitter(context);
-      return backups.isEmpty()
-          ? committer
-          : new BackupCommitter(committer, new Path(outputPath), backups);
-    }
     try {
+      if (!atomic) {
+        return stagedDirectory == null
+            ? super.setupCommitter(context)
+            : setupStagedOverwrite(context, stagedDirectory);
+      }
       return new SparkSqlCommitter(
           new Path(outputPath),
           context,
@@ -89,39 +94,69 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
     }
   }
 
+  /** Changes the job's configuration, which the tasks receive afterwards. */
+  private OutputCommitter setupStagedOverwrite(
+      TaskAttemptContext context, StagedDirectory directory) throws IOException {
+    Configuration configuration = context.getConfiguration();
+    if (DefaultCommitProtocol.requestsParquetSummary(configuration)
+        && !directory.replacesWholeOutput()) {
+      throw OverwritePolicy.createRefusal(
+          outputPath, "Parquet's summary files need the other partitions beside the new ones");
+    }
+    configuration.set(FileOutputFormat.OUTDIR, directory.getPath().toString());
+    if (DefaultCommitProtocol.namesAtomicFactory(configuration)) {
+      configuration.set(CommitterDefaults.FACTORY_KEY, FileOutputCommitterFactory.class.getName());
+    }
+    SQLHadoopMapReduceCommitProtocol stock = createStockProtocol();
+    OutputCommitter committer = stock.setupCommitter(context);
+    if (!(committer instanceof FileOutputCommitter)) {
+      throw OverwritePolicy.createRefusal(
+          outputPath, committer.getClass().getName() + " is not a FileOutputCommitter");
+    }
+    return new StagedOverwrite(committer, directory, stock.stagingDir());
+  }
+
+  private SQLHadoopMapReduceCommitProtocol createStockProtocol() {
+    String path = stagedDirectory == null ? outputPath : stagedDirectory.getPath().toString();
+    return new SQLHadoopMapReduceCommitProtocol(jobId, path, replacePartitions);
+  }
+
   @Override
   public boolean deleteWithJob(FileSystem fileSystem, Path path, boolean recursive) {
     if (atomic) {
       return deletedPaths.add(path);
     }
+    if (!(fileSystem instanceof ListGuardFileSystem listGuard)
+        || path.isRoot()
+        || OverwritePolicy.isDeletingFirst(fileSystem.getConf())) {
+      return super.deleteWithJob(fileSystem, path, recursive);
+    }
+    if (stagedDirectory == null) {
+      stagedDirectory = new StagedDirectory(listGuard, new Path(outputPath));
+    }
     try {
-      return tryPlanBackup(fileSystem, path) || super.deleteWithJob(fileSystem, path, recursive);
+      stagedDirectory.addReplacedPath(path);
+      return true;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** A format from another library may use its output before the job setup. */
-  private boolean tryPlanBackup(FileSystem fileSystem, Path path) throws IOException {
-    List<WriteCommand> commands = WriteCommand.findRunning(new Path(outputPath));
-    if (!(fileSystem instanceof ListGuardFileSystem listGuard)
-        || path.isRoot()
-        || commands.isEmpty()
-        || !commands.stream()
-            .map(command -> command.plan().fileFormat().getClass())
-            .allMatch(DefaultCommitProtocol::isBuiltInFormat)
-        || !fileSystem.getFileStatus(path).isDirectory()) {
-      return false;
-    }
-    try {
-      return backups.add(new DirectoryBackup(listGuard, path, jobId));
-    } catch (ListGuardException e) {
-      // A merged directory can be too large to list.
-      if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
-        return false;
-      }
-      throw e;
-    }
+  /**
+   * Spark deletes this directory at the end of a job, after it has moved the files of custom
+   * partition locations out of it. After an abort, {@link StagedOverwrite} decides what to delete.
+   */
+  @Override
+  public Path stagingDir() {
+    return stagedDirectory == null || isAborted
+        ? super.stagingDir()
+        : stagedDirectory.getJobDirectory();
+  }
+
+  @Override
+  public void abortJob(JobContext context) {
+    isAborted = true;
+    super.abortJob(context);
   }
 
   @Override
@@ -137,8 +172,6 @@ public sealed class AtomicCommitProtocol extends SQLHadoopMapReduceCommitProtoco
 
   /** Lets the tasks of any other write run on executors that lack this jar. */
   Object writeReplace() {
-    return atomic
-        ? this
-        : new SQLHadoopMapReduceCommitProtocol(jobId, outputPath, replacePartitions);
+    return atomic ? this : createStockProtocol();
   }
 }

@@ -67,7 +67,7 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
         || FileDataSourceV2.class.isAssignableFrom(format);
   }
 
-  static boolean isBuiltInFormat(Class<?> format) {
+  private static boolean isBuiltInFormat(Class<?> format) {
     return format.getName().startsWith("org.apache.spark.");
   }
 
@@ -80,9 +80,13 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
         && DefaultCommitterFactory.canReplaceStockCommitter(output, configuration);
   }
 
+  static boolean namesAtomicFactory(Configuration configuration) {
+    return ATOMIC_FACTORIES.contains(configuration.getTrimmed(CommitterDefaults.FACTORY_KEY, ""));
+  }
+
   private static boolean namesCommitter(Configuration configuration) {
-    String factory = configuration.getTrimmed(CommitterDefaults.FACTORY_KEY);
-    return (factory != null && !ATOMIC_FACTORIES.contains(factory))
+    return (configuration.get(CommitterDefaults.FACTORY_KEY) != null
+            && !namesAtomicFactory(configuration))
         || Stream.of(
                 PathOutputCommitterFactory.COMMITTER_FACTORY_CLASS,
                 "spark.sql.sources.outputCommitterClass",
@@ -91,7 +95,7 @@ public final class DefaultCommitProtocol extends AtomicCommitProtocol {
   }
 
   /** Only Parquet's own committer writes the summary files. */
-  private static boolean requestsParquetSummary(Configuration configuration) {
+  static boolean requestsParquetSummary(Configuration configuration) {
     return configuration.getBoolean("parquet.enable.summary-metadata", false)
         || !configuration.get("parquet.summary.metadata.level", "none").equalsIgnoreCase("none");
   }

@@ -2,6 +2,7 @@ package io.listguard.hadoop.spark;
 
 import io.listguard.client.OutcomeUnknownException;
 import io.listguard.hadoop.ListGuardFileSystem;
+import io.listguard.hadoop.OverwritePolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.StackWalker.StackFrame;
@@ -138,6 +139,12 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
       }
       if (old != null && tryReplaceWithStagedTable(old, command)) {
         return true;
+      }
+      if (old != null && !OverwritePolicy.isDeletingFirst(session.newHadoopConf())) {
+        throw new UncheckedIOException(
+            OverwritePolicy.createRefusal(
+                old.entry().identifier(),
+                "Spark would drop the table first, as this write cannot be staged. Use insertInto or INSERT OVERWRITE"));
       }
       if (old != null && isDropSkipped) {
         super.dropTable(database, name, /* ignoreIfNotExists= */ true, /* purge= */ false);

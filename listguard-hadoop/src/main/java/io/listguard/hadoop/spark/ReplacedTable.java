@@ -1,5 +1,6 @@
 package io.listguard.hadoop.spark;
 
+import io.listguard.protocol.JobDirectories;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +115,7 @@ record ReplacedTable(CatalogTable entry, List<Path> ownedDirectories) {
     } else if (!WriteCommand.containsPath(output, path)) {
       for (FileStatus child : fileSystem.listStatus(path)) {
         // The staging directory of another job is beside the output.
-        if (!child.getPath().getName().startsWith("_temporary-")) {
+        if (!child.getPath().getName().startsWith(JobDirectories.NAME_PREFIX)) {
           deleteFiles(fileSystem, child.getPath(), output);
         }
       }

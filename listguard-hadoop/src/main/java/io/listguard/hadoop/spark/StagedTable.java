@@ -1,7 +1,6 @@
 package io.listguard.hadoop.spark;
 
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.commit.DefaultCommitterFactory;
 import io.listguard.hadoop.commit.StagedDirectory;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -90,13 +89,14 @@ final class StagedTable {
             : Optional.empty();
       }
     }
-    return !output.isRoot()
-            && output.getFileSystem(session.newHadoopConf())
-                instanceof ListGuardFileSystem fileSystem
-            && DefaultCommitterFactory.isWritable(fileSystem, output.getParent())
-        ? Optional.of(
-            new StagedTable(session, command, output, new StagedDirectory(fileSystem, output)))
-        : Optional.empty();
+    if (output.isRoot()
+        || !(output.getFileSystem(session.newHadoopConf())
+            instanceof ListGuardFileSystem fileSystem)) {
+      return Optional.empty();
+    }
+    var directory = new StagedDirectory(fileSystem, output);
+    directory.addReplacedPath(output);
+    return Optional.of(new StagedTable(session, command, output, directory));
   }
 
   private static CatalogTable getTable(LogicalPlan command) {
@@ -209,7 +209,7 @@ final class StagedTable {
       try {
         directory.deleteStagedFiles();
       } catch (IOException e) {
-        LOG.warn("The parent of {} was not deleted", directory.getPath(), e);
+        LOG.warn("{} was not deleted", directory.getJobDirectory(), e);
       }
     }
   }
