@@ -27,6 +27,7 @@ class ArchitectureTest {
           "server.storage",
           "server.replication",
           "server.index.format",
+          "server.index.packed",
           "server.index.migration",
           "server.index.common",
           "server.index.sequencer",

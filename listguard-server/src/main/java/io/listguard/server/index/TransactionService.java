@@ -20,6 +20,8 @@ import io.listguard.server.index.coordinator.PartitionClient;
 import io.listguard.server.index.coordinator.SequencerClient;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.migration.Migration;
+import io.listguard.server.index.packed.BlockPacker;
+import io.listguard.server.index.packed.PackedLeadership;
 import io.listguard.server.index.partition.PartitionLeader;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
@@ -177,7 +179,8 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               .build();
       var leader =
           new PartitionLeader(
-              leadership,
+              new PackedLeadership(
+                  leadership, BlockPacker.createForThreshold(config.splitThreshold())),
               term,
               scheduler,
               sequencerClient,

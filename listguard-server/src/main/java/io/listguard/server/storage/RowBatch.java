@@ -17,6 +17,21 @@ public final class RowBatch {
   public record DeleteRange(ByteString startKey, ByteString endKey) implements Write {}
 
   private final List<Write> writes = new ArrayList<>();
+  private final RowBatch logicalBatch;
+
+  public RowBatch() {
+    logicalBatch = this;
+  }
+
+  /** Starts the stored form of {@code logicalBatch}. */
+  public RowBatch(RowBatch logicalBatch) {
+    this.logicalBatch = logicalBatch;
+  }
+
+  /** Returns the batch that this one encodes, or else itself. A replica never receives it. */
+  public RowBatch getLogicalBatch() {
+    return logicalBatch;
+  }
 
   public void put(ByteString key, ByteString value) {
     writes.add(new Put(key, value));

@@ -2,12 +2,16 @@ package io.listguard.server.testing;
 
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.PackedKeys;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.packed.PackedRows;
 import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -48,6 +52,12 @@ public final class MemoryRows implements ReplicaRows {
 
   /** Excludes the slots of dropped shards, which the horizon removes. */
   public int countRows(Table table) {
+    if (PackedKeys.TABLES.contains(table)) {
+      List<Row> expanded = new ArrayList<>();
+      new PackedRows(this)
+          .scan(table.newKey().build(), table.newKey().buildPrefixEnd(), expanded::add);
+      return expanded.size();
+    }
     int rowCount = getRange(table.newKey()).size();
     if (table == Table.ENTRY || table == Table.TOMBSTONE) {
       for (ByteString dropped : getRange(Table.DROPPED_SHARD.newKey()).keySet()) {

@@ -22,6 +22,7 @@ public final class SimulatedGroup {
   private final int groupId;
   private final Supplier<Duration> latency;
   private final MemoryRows committedRows = new MemoryRows();
+  private final PackedRowOracle packedRowOracle = new PackedRowOracle();
   private final LaggingRows followerRows;
   private final List<Term> terms = new ArrayList<>();
   private @Nullable Term current;
@@ -116,6 +117,7 @@ public final class SimulatedGroup {
             if (committed) {
               commitListeners.forEach(listener -> listener.accept(batch));
               committedRows.apply(batch);
+              packedRowOracle.checkBatch(batch, committedRows);
               if (groupId > 0) {
                 followerRows.addBatch(batch);
               }

@@ -47,7 +47,8 @@ final class PruningMonitor {
     this.requests = requests;
     world = deployment.world;
     for (SimulatedGroup group : deployment.cluster.getGroups()) {
-      group.addCommitListener(batch -> inspectBatch(group.getCommittedRows(), batch));
+      group.addCommitListener(
+          batch -> inspectBatch(group.getCommittedRows(), batch.getLogicalBatch()));
     }
   }
 

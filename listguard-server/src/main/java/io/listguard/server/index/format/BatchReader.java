@@ -19,17 +19,26 @@ public final class BatchReader {
   public static final int MIN_SCANNED_KEY_COUNT = 8;
 
   private static final int MAX_SKIPPED_ROWS_PER_KEY = 4;
+
+  /** A point read of a packed row takes a seek, and decodes half of a block. */
+  private static final int MAX_SKIPPED_PACKED_ROWS_PER_KEY = 256;
+
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
 
   private final List<ByteString> sortedKeys;
   private final Map<ByteString, ByteString> values;
+  private final int maxSkippedRowsPerKey;
   private int passedKeyCount;
   private int skippedRowCount;
 
   private BatchReader(List<ByteString> sortedKeys, Map<ByteString, ByteString> values) {
     this.sortedKeys = sortedKeys;
     this.values = values;
+    maxSkippedRowsPerKey =
+        PackedKeys.isPacked(sortedKeys.get(0))
+            ? MAX_SKIPPED_PACKED_ROWS_PER_KEY
+            : MAX_SKIPPED_ROWS_PER_KEY;
   }
 
   /** Returns the value of each of {@code keys} that has one. They are not read as one snapshot. */
@@ -77,6 +86,6 @@ public final class BatchReader {
   }
 
   private boolean isDense() {
-    return skippedRowCount <= MAX_SKIPPED_ROWS_PER_KEY * (passedKeyCount + MIN_SCANNED_KEY_COUNT);
+    return skippedRowCount <= maxSkippedRowsPerKey * (passedKeyCount + MIN_SCANNED_KEY_COUNT);
   }
 }

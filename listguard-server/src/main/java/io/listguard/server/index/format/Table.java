@@ -55,7 +55,10 @@ public enum Table {
   /** Partition 0: the id of the backup that is being restored. */
   RESTORE(61),
 
-  /** (parent prefix, name) of each object that belongs to an entry, marker, release or claim. */
+  /**
+   * (parent prefix, name) of each object that belongs to an entry, marker, release or claim. Stored
+   * in blocks, except for staging keys. See {@link PackedKeys}.
+   */
   OWNED_OBJECT(32),
   /** Object key to Claim. */
   CLAIM(33),
@@ -77,7 +80,7 @@ public enum Table {
   MARKER(40),
   /** Lease id to Lease. */
   UPLOAD_LEASE(41),
-  /** (parent prefix, name) of a deleted object or prefix to RetainedTombstone. */
+  /** (parent prefix, name) of a deleted object or prefix to RetainedTombstone. In blocks. */
   RETAINED_TOMBSTONE(43),
   /** Partition 0: an object key or common prefix to HiddenObject. */
   HIDDEN_OBJECT(44),

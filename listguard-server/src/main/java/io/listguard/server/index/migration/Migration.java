@@ -25,7 +25,10 @@ import java.util.concurrent.Executor;
  */
 public final class Migration {
   /** In the order in which they run. A release adds its steps at the end. */
-  public static final List<MigrationStep> STEPS = List.of();
+  public static final List<MigrationStep> STEPS =
+      List.of(
+          new BlockMigration(10, Table.OWNED_OBJECT),
+          new BlockMigration(11, Table.RETAINED_TOMBSTONE));
 
   /** The marker of an unfinished step is this prefix and its cursor. The final marker is empty. */
   private static final ByteString CURSOR_PREFIX = ByteString.copyFrom(new byte[] {1});
