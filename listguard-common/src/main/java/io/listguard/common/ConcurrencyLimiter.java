@@ -49,6 +49,15 @@ public final class ConcurrencyLimiter {
         groups.entrySet(), group -> run(() -> action.apply(group.getKey(), group.getValue())));
   }
 
+  /** Changes the bound by {@code count}, which may be negative. Running actions continue. */
+  public void addPermits(int count) {
+    releasePermits(count);
+  }
+
+  public synchronized boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   private synchronized CompletableFuture<Void> acquirePermits(int weight) {
     if (permitCount > 0) {
       permitCount -= weight;

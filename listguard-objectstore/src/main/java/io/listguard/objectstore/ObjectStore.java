@@ -171,6 +171,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   CompletableFuture<Instant> readClock();
 
+  /** Returns how many attempts this store has repeated after a transient failure. */
+  default long getRetryCount() {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class RetryingObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Duration retryTimeout;
+  private final AtomicLong retryCount = new AtomicLong();
   private volatile boolean retriesStopped;
 
   public RetryingObjectStore(ObjectStore store, Scheduler scheduler, Duration retryTimeout) {
@@ -150,6 +152,11 @@ public final class RetryingObjectStore implements ObjectStore {
     return retryRequest(store::readClock);
   }
 
+  @Override
+  public long getRetryCount() {
+    return retryCount.get();
+  }
+
   /** Makes the next failure of each request final, and leaves the underlying store open. */
   public void stopRetries() {
     retriesStopped = true;
@@ -177,6 +184,7 @@ public final class RetryingObjectStore implements ObjectStore {
           if (failure.isTransient()
               && !retriesStopped
               && scheduler.nanoTime() - startNanos < retryTimeout.toNanos()) {
+            retryCount.incrementAndGet();
             boolean unknown = outcomeUnknown || failure.getKind() == Kind.OUTCOME_UNKNOWN;
             return Futures.backOff(scheduler, attempt, INITIAL_DELAY, MAX_DELAY)
                 .thenCompose(unused -> sendAttempt(request, startNanos, attempt + 1, unknown));

@@ -81,13 +81,14 @@ public record ReconcilerConfig(
           "reconciler.clock-margin",
           "1s",
           "The largest difference between the clocks of the store's servers.");
+  private static final int MIN_INITIAL_STORE_REQUESTS = 512;
   private static final Setting<Integer> MAX_STORE_REQUESTS =
       Setting.ofInt(
           "reconciler.max-store-requests",
-          512,
+          2048,
           1,
           65_536,
-          "The number of store writes, and of store reads, that one node's reconciler has in flight.");
+          "The most store writes that one node's reconciler has in flight. It starts at a quarter of this (at least 512, or all of a lower value), which also bounds its reads, and sends more while work waits and the store neither throttles nor slows down.");
   private static final Setting<Integer> MAX_DIRECTORY_RATE =
       Setting.ofInt(
           "reconciler.max-directory-rate",
@@ -165,6 +166,11 @@ public record ReconcilerConfig(
         settings.get(ASSUME_NO_KMS_CONTEXT),
         new TreeMap<>(settings.getTexts(List.of(S3Config.BUCKET, S3Config.ENDPOINT))).toString(),
         secretFingerprint);
+  }
+
+  /** Returns the bound on store reads in flight, and on writes while the store is overloaded. */
+  public int getInitialStoreRequests() {
+    return Math.max(Math.min(maxStoreRequests, MIN_INITIAL_STORE_REQUESTS), maxStoreRequests / 4);
   }
 
   /** Returns the time from a claim to its deadline, for a first attempt on a small object. */

@@ -227,8 +227,7 @@ public final class Reconciler implements AutoCloseable {
             ownership::limitDeadline,
             config.maxSingleCopyBytes(),
             config.assumesNoKmsContext());
-    var sender =
-        new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer);
+    var sender = createClaimSender(writer);
     // Its sender has its own permits, so that no client waits behind the backlog.
     var fallbackCopier =
         new FallbackCopier(
@@ -238,7 +237,7 @@ public final class Reconciler implements AutoCloseable {
             probe,
             clock,
             monitor,
-            new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
+            createClaimSender(writer));
     listener.firstUseImporter = new FirstUseImporter(scheduler, config, importer);
     listener.copier =
         new RenamedSourceCopier(recorder, namespace, views, ownership, monitor, fallbackCopier);
@@ -251,7 +250,7 @@ public final class Reconciler implements AutoCloseable {
             probe,
             new DeletedSubtreeScanner(recorder, namespace, rowFinder),
             fallbackCopier,
-            new ClaimSender(scheduler, config, index, rowKeys, recorder, clock, monitor, writer));
+            createClaimSender(writer));
     ClaimResolver claims = createClaimResolver(sender, writer, directoryLimiter);
     var staging =
         new StagingCollector(
@@ -341,6 +340,11 @@ public final class Reconciler implements AutoCloseable {
         staging,
         new RetainedTombstoneSweeper(
             retainedTombstones, probe, filter, config.tombstoneRetention()));
+  }
+
+  private ClaimSender createClaimSender(ObjectWriter writer) {
+    return new ClaimSender(
+        scheduler, config, index, rowKeys, recorder, clock, monitor, writer, store::getRetryCount);
   }
 
   private ClaimResolver createClaimResolver(

@@ -84,7 +84,7 @@ public final class ReconcilerListener implements NamespaceListener {
         new StoreProbe(
             scheduler,
             store,
-            new ConcurrencyLimiter(scheduler, config.maxStoreRequests()),
+            new ConcurrencyLimiter(scheduler, config.getInitialStoreRequests()),
             sightings);
     clock = new StoreClock(scheduler, store, config);
     monitor = new ReconcilerMonitor(scheduler, metrics);

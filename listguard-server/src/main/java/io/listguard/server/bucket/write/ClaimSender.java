@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
-import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -75,7 +75,7 @@ public final class ClaimSender {
   private final WorkRecorder recorder;
   private final StoreClock clock;
   private final ReconcilerMonitor monitor;
-  private final ConcurrencyLimiter limiter;
+  private final WritePermits permits;
   private final ObjectWriter writer;
   private final Duration requestWindow;
 
@@ -87,7 +87,8 @@ public final class ClaimSender {
       WorkRecorder recorder,
       StoreClock clock,
       ReconcilerMonitor monitor,
-      ObjectWriter writer) {
+      ObjectWriter writer,
+      LongSupplier storeRetryCounter) {
     this.scheduler = scheduler;
     this.config = config;
     this.index = index;
@@ -95,7 +96,12 @@ public final class ClaimSender {
     this.recorder = recorder;
     this.clock = clock;
     this.monitor = monitor;
-    this.limiter = new ConcurrencyLimiter(scheduler, config.maxStoreRequests());
+    this.permits =
+        new WritePermits(
+            scheduler,
+            config.getInitialStoreRequests(),
+            config.maxStoreRequests(),
+            storeRetryCounter);
     this.writer = writer;
     this.requestWindow = config.getRequestWindow();
   }
@@ -242,7 +248,7 @@ public final class ClaimSender {
                       return new ClaimedBatch(batch.row(), sent);
                     });
     CompletableFuture<List<ClaimedBatch>> ended =
-        limiter.run(
+        permits.runWithPermits(
             permitCount,
             () -> {
               Futures.forward(
@@ -341,11 +347,14 @@ public final class ClaimSender {
     int length =
         Math.max(
             MAX_SEQUENCE_LENGTH,
-            IntMath.divide(attempts.size(), config.maxStoreRequests(), RoundingMode.CEILING));
+            IntMath.divide(
+                attempts.size(), config.getInitialStoreRequests(), RoundingMode.CEILING));
     return ChangeBatch.partitionByWeight(
-        attempts,
-        attempt -> attempt.source().getLength() <= MAX_SMALL_FILE_BYTES ? 1 : length,
-        length);
+        attempts, attempt -> isSmall(attempt) ? 1 : length, length);
+  }
+
+  private static boolean isSmall(ClaimAttempt attempt) {
+    return attempt.source().getLength() <= MAX_SMALL_FILE_BYTES;
   }
 
   /** Returns {@code attempts} with the result of each in its claim. */
@@ -391,6 +400,7 @@ public final class ClaimSender {
   }
 
   private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt, long observedNanos) {
+    long startNanos = scheduler.nanoTime();
     return Futures.call(() -> checkKey(attempt, observedNanos))
         .thenCompose(
             unchanged ->
@@ -400,11 +410,15 @@ public final class ClaimSender {
                         .thenApply(etag -> acknowledge(attempt).setEtag(etag))
                     : writer.deleteObject(attempt).thenApply(unused -> acknowledge(attempt)))
         .handle(
-            (claim, failure) ->
-                failure == null
-                    ? attempt.withClaim(claim)
-                    : recordFailure(attempt, Futures.unwrap(failure))
-                        .withFailure(Futures.unwrap(failure)));
+            (claim, failure) -> {
+              if (isSmall(attempt)) {
+                permits.recordRequest(attempt.claim().hasWrite(), startNanos);
+              }
+              return failure == null
+                  ? attempt.withClaim(claim)
+                  : recordFailure(attempt, Futures.unwrap(failure))
+                      .withFailure(Futures.unwrap(failure));
+            });
   }
 
   private static Claim.Builder acknowledge(ClaimAttempt attempt) {
