@@ -135,7 +135,9 @@ public final class IndexNode {
             services.getTransactions());
     auditLog =
         new AuditLog(
-            settings.get(NodeSettings.AUDIT_DIRECTORY), settings.get(NodeSettings.AUDIT_LOG_SIZE));
+            scheduler,
+            settings.get(NodeSettings.AUDIT_DIRECTORY),
+            settings.get(NodeSettings.AUDIT_LOG_SIZE));
   }
 
   private NettyTransport createTransport(EventLoops loops, Duration heartbeatTimeout)

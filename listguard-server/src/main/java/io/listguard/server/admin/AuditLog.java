@@ -2,8 +2,10 @@ package io.listguard.server.admin;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
@@ -14,6 +16,8 @@ import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.server.index.common.Pacer;
+import io.listguard.server.index.common.Waiter;
 import io.listguard.server.rpc.Rights;
 import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
@@ -22,59 +26,64 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends one JSON line for each rename, delete, overwrite, and change of a token, protection or
- * mode that this node answers. If the writer thread falls behind, callers write their own lines, so
- * none is dropped.
+ * mode that this node answers. Concurrent requests share a write and a sync.
  */
 public final class AuditLog implements AutoCloseable {
   private static final int FILE_COUNT = 10;
-  private static final int QUEUE_CAPACITY = 16_384;
+  private static final int MAX_WRITE_CHARS = 1 << 16;
 
+  /** The longest that the line of a delete or overwrite waits for others, on a busy node. */
+  private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(8);
+
+  private static final int FULL_SYNC_EVENT_COUNT = 512;
+
+  private record Event(
+      Instant time, Principal principal, Request request, String result, Waiter<Boolean> waiter) {}
+
+  private final Scheduler scheduler;
+  private final Pacer pacer;
   private final Path directory;
   private final FileHandler files;
-  private final ExecutorService syncer =
-      Executors.newSingleThreadExecutor(
-          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-sync").build());
+  private final long maxWriteChars;
   private final ExecutorService writer =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(QUEUE_CAPACITY),
-          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-log").build(),
-          new ThreadPoolExecutor.CallerRunsPolicy());
+      Executors.newSingleThreadExecutor(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("audit-log").build());
+
+  // Used only by the writer thread.
+  private final StringBuilder unwrittenLines = new StringBuilder();
 
   // Guarded by this.
-  private @Nullable CompletableFuture<Void> nextSync;
+  private List<Event> pendingEvents = new ArrayList<>();
 
   /** Writes {@code audit-0.jsonl} in {@code directory}. Older lines move to higher numbers. */
-  public AuditLog(Path directory, long maxTotalBytes) throws IOException {
+  public AuditLog(Scheduler scheduler, Path directory, long maxTotalBytes) throws IOException {
+    this.scheduler = scheduler;
+    pacer = new Pacer(scheduler, MAX_SYNC_DELAY, FULL_SYNC_EVENT_COUNT);
     this.directory = directory;
     String pattern =
         Files.createDirectories(directory).toString().replace("%", "%%") + "/audit-%g.jsonl";
     files = new FileHandler(pattern, Math.max(1, maxTotalBytes / FILE_COUNT), FILE_COUNT, true);
+    // A file is rotated only between two writes.
+    maxWriteChars = Math.min(MAX_WRITE_CHARS, maxTotalBytes / FILE_COUNT / 16);
     files.setEncoding("UTF-8");
     files.setFormatter(
         new Formatter() {
           @Override
           public String format(LogRecord line) {
-            return line.getMessage() + "\n";
+            return line.getMessage();
           }
         });
   }
@@ -92,32 +101,62 @@ public final class AuditLog implements AutoCloseable {
         || admin.hasProtect()
         || admin.hasUnprotectPath()
         || request.getOverlay().hasChangeMode()) {
-      Instant time = Instant.now();
       String result = response.hasFailure() ? response.getFailure().getCode().name() : "OK";
-      return CompletableFuture.runAsync(() -> writeEvents(time, principal, request, result), writer)
-          .thenCompose(unused -> joinNextSync());
+      var event =
+          new Event(Instant.now(), principal, request, result, Waiter.createForCaller(scheduler));
+      addEvent(event, /* paced= */ mutation.hasDelete() || mutation.hasCreateFile());
+      return event.waiter().result().thenRun(() -> {});
     }
     return CompletableFuture.completedFuture(null);
   }
 
-  private synchronized CompletableFuture<Void> joinNextSync() {
-    if (nextSync == null) {
-      nextSync = CompletableFuture.runAsync(this::syncFiles, syncer);
+  /** A rename is not paced, because a job's commit waits for it. */
+  private void addEvent(Event event, boolean paced) {
+    boolean isFirst;
+    synchronized (this) {
+      isFirst = pendingEvents.isEmpty();
+      pendingEvents.add(event);
     }
-    return nextSync;
+    pacer.recordArrival();
+    if (!paced) {
+      writer.execute(this::writePendingEvents);
+    } else if (isFirst) {
+      pacer.scheduleBatch(writer, this::writePendingEvents);
+    }
   }
 
-  /** A rotation moves lines from file 0 to file 1, also during this call. */
-  private void syncFiles() {
-    synchronized (this) {
-      nextSync = null;
-    }
+  private synchronized List<Event> takePendingEvents() {
+    List<Event> events = pendingEvents;
+    pendingEvents = new ArrayList<>();
+    return events;
+  }
 
+  private void writePendingEvents() {
+    List<Event> events = takePendingEvents();
+    if (events.isEmpty()) {
+      return;
+    }
+    List<Waiter<Boolean>> waiters = Lists.transform(events, Event::waiter);
+    try {
+      events.forEach(
+          event -> writeEvents(event.time(), event.principal(), event.request(), event.result()));
+      flushLines();
+      syncFiles();
+      Waiter.completeAll(waiters, (result, index) -> result.complete(true));
+    } catch (RuntimeException e) {
+      Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(e));
+    } finally {
+      pacer.recordCompletions(events.size());
+    }
+  }
+
+  /** A rotation moves lines from file 0 to file 1. */
+  private void syncFiles() {
     for (String name : List.of("audit-0.jsonl", "audit-1.jsonl")) {
       try {
         DurableFiles.sync(directory.resolve(name));
       } catch (NoSuchFileException e) {
-        // The file is being rotated, or there has been no rotation yet.
+        // There has been no rotation yet.
       } catch (IOException e) {
         files.getErrorManager().error("Cannot sync " + name, e, ErrorManager.FLUSH_FAILURE);
       }
@@ -221,13 +260,22 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void writeLine(ObjectNode event) {
-    files.publish(new LogRecord(Level.INFO, event.toString()));
+    unwrittenLines.append(event).append('\n');
+    if (unwrittenLines.length() >= maxWriteChars) {
+      flushLines();
+    }
+  }
+
+  private void flushLines() {
+    files.publish(new LogRecord(Level.INFO, unwrittenLines.toString()));
+    unwrittenLines.setLength(0);
   }
 
   @Override
   public void close() {
+    writer.execute(this::writePendingEvents);
     MoreExecutors.shutdownAndAwaitTermination(writer, Duration.ofSeconds(20));
-    MoreExecutors.shutdownAndAwaitTermination(syncer, Duration.ofSeconds(20));
+
     files.close();
   }
 }

@@ -2,8 +2,10 @@ package io.listguard.server.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.common.SystemScheduler;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
@@ -16,6 +18,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,7 +38,8 @@ final class RequestRecorderTest {
             .setFailure(Failure.newBuilder().setCode(ErrorCode.PERMISSION_DENIED))
             .build();
 
-    try (var auditLog = new AuditLog(directory, 1 << 30)) {
+    try (var scheduler = new SystemScheduler("test", 2);
+        var auditLog = new AuditLog(scheduler, directory, 1 << 30)) {
       new RequestRecorder(
               new SimpleMeterRegistry(),
               auditLog,
@@ -48,13 +54,48 @@ final class RequestRecorderTest {
   }
 
   @Test
+  void eachOfManyConcurrentDeletesIsAnsweredAfterItsLine(@TempDir Path directory)
+      throws IOException {
+    try (var scheduler = new SystemScheduler("test", 4);
+        var auditLog = new AuditLog(scheduler, directory, 1 << 30)) {
+      List<CompletableFuture<Boolean>> hadLines =
+          IntStream.range(0, 500)
+              .parallel()
+              .mapToObj(
+                  index -> {
+                    String path = "/file-" + index + "-";
+                    var request = Request.newBuilder();
+                    request
+                        .getMutationBuilder()
+                        .getDeleteBuilder()
+                        .getTargetBuilder()
+                        .setPath(path);
+                    return auditLog
+                        .recordRequest(
+                            Principal.getDefaultInstance(),
+                            request.build(),
+                            Response.getDefaultInstance())
+                        .thenApply(
+                            unused ->
+                                contentOf(directory.resolve("audit-0.jsonl").toFile())
+                                    .contains(path));
+                  })
+              .toList();
+
+      assertThat(hadLines).map(CompletableFuture::join).containsOnly(true);
+      assertThat(Files.readAllLines(directory.resolve("audit-0.jsonl"))).hasSize(500);
+    }
+  }
+
+  @Test
   @KnownIssue(id = "tools-d 4", failure = "reply without an audit line")
   void deleteIsNotAcknowledgedWithoutItsAuditLine(@TempDir Path directory) throws IOException {
     Files.createSymbolicLink(directory.resolve("audit-0.jsonl"), Path.of("/dev/full"));
     var request = Request.newBuilder();
     request.getMutationBuilder().setDelete(Delete.getDefaultInstance());
 
-    try (var auditLog = new AuditLog(directory, 1 << 30)) {
+    try (var scheduler = new SystemScheduler("test", 2);
+        var auditLog = new AuditLog(scheduler, directory, 1 << 30)) {
       boolean acknowledged =
           new RequestRecorder(
                   new SimpleMeterRegistry(),
