@@ -260,8 +260,8 @@ final class BucketContents {
                 absence -> completedFuture(Optional.empty())));
   }
 
-  void addStagingObjects() throws IOException {
-    for (ObjectSummary object : listObjects(BackupSupport.STAGING_PREFIX)) {
+  void addStagingObjects(Iterable<ObjectSummary> objects) {
+    for (ObjectSummary object : objects) {
       addUnreferenced(object);
       CopyOrigin.ofStagingKey(object.key())
           .ifPresent(

@@ -2,6 +2,7 @@ package io.listguard.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.listguard.common.Units;
 import io.listguard.objectstore.ObjectHead;
@@ -53,14 +54,25 @@ public final class Restore {
   private final RestoredDirectory rootTarget;
   private final DirectoryRestore root;
   private final TaskRunner tasks;
+  private final StagingCopier copier;
+  private final String clusterId;
   private final AtomicLong directoryCount = new AtomicLong();
 
-  private Restore(BackupConnection cluster, BackupHeader header, Consumer<Difference> report) {
+  /** Takes the bucket over. */
+  private Restore(
+      BackupConnection cluster,
+      BackupHeader header,
+      UnfinishedUploads.KeySelector selector,
+      Consumer<Difference> report)
+      throws IOException {
     connection = new RestoreAttempt(cluster);
     this.header = header;
     this.report = report;
     bucket = new BucketContents(connection, header);
-    rootTarget = RestoredDirectory.openRoot(connection);
+    Takeover takeover = takeOverBucket(selector);
+    clusterId = takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+    copier = new StagingCopier(connection, takeover);
+    rootTarget = RestoredDirectory.openRoot(connection, copier);
     root = new DirectoryRestore(rootTarget, IndexedDirectory.ROOT.entry(), bucket, report);
     tasks = new TaskRunner(connection.getExecutor());
   }
@@ -68,29 +80,32 @@ public final class Restore {
   /** Changes nothing if {@code file} is damaged. {@code report} must be thread-safe. */
   public static void restoreBackup(
       BackupConnection connection, Path file, Consumer<Difference> report) throws IOException {
-    var restore = new Restore(connection, BackupReader.verifyFile(file), report);
-    String clusterId = restore.takeOverBucket(keys -> selectPendingKeys(file, keys));
+    var restore =
+        new Restore(
+            connection,
+            BackupReader.verifyFile(file),
+            keys -> selectPendingKeys(file, keys),
+            report);
     restore.restoreRetainedTombstones(file);
     restore.comparePages(file);
     restore.finishDirectories();
     restore.findShadowedObjects(restore.bucket.getUncomparedPrefixes());
     restore.restoreOwnedKeys(file);
-    restore.finishRestore(clusterId);
+    restore.finishRestore();
   }
 
   /** Leaves the root merged with the bucket, and gives staging and shadowed objects entries. */
   public static void recoverFromBucket(BackupConnection connection, Consumer<Difference> report)
       throws IOException {
     var header = BackupHeader.newBuilder().setCutoffEpochSecond(Long.MAX_VALUE).build();
-    var restore = new Restore(connection, header, report);
-    String clusterId = restore.takeOverBucket(keys -> Set.of());
+    var restore = new Restore(connection, header, keys -> Set.of(), report);
     restore.finishDirectories();
     restore.findShadowedObjects(Set.of(""));
-    restore.finishRestore(clusterId);
+    restore.finishRestore();
   }
 
-  /** Returns the new cluster's id, once the bucket no longer changes. */
-  private String takeOverBucket(UnfinishedUploads.KeySelector selector) throws IOException {
+  /** Returns once the bucket no longer changes. */
+  private Takeover takeOverBucket(UnfinishedUploads.KeySelector selector) throws IOException {
     String backupId = header.getIncarnation() + "-" + header.getTimestamp();
     Takeover takeover =
         connection
@@ -117,7 +132,7 @@ public final class Restore {
     }
     new UnfinishedUploads(connection, takeover).endUploads(selector);
     eraseEarlierAttempts();
-    return takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+    return takeover;
   }
 
   private void eraseEarlierAttempts() throws IOException {
@@ -258,13 +273,17 @@ public final class Restore {
   }
 
   private void finishDirectories() throws IOException {
-    bucket.addStagingObjects();
+    List<ObjectSummary> staged = bucket.listObjects(BackupSupport.STAGING_PREFIX);
+    Set<String> redundantKeys = copier.findRedundantCopies(staged);
+    rootTarget.releaseObjects(redundantKeys);
+    bucket.addStagingObjects(
+        Iterables.filter(staged, object -> !redundantKeys.contains(object.key())));
     runBottomUp(List.of(root), DirectoryRestore::restoreDisplacedFiles);
     runBottomUp(List.of(root), DirectoryRestore::dropEmptyEntriesIfRemoved);
     runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
   }
 
-  private void finishRestore(String clusterId) throws IOException {
+  private void finishRestore() throws IOException {
     RestoredDirectory lostAndFound =
         rootTarget.resolveChild("lost+found-" + clusterId, Entry.getDefaultInstance());
     for (ObjectSummary object : bucket.getUnreferenced()) {
@@ -276,6 +295,7 @@ public final class Restore {
     }
     tasks.awaitTasks();
     lostAndFound.flushSlots();
+    copier.awaitCopies();
     if (header.getModeRules().getRulesCount() > 0) {
       connection.sendRequest(BackupRequest.newBuilder().setRestoreModeRules(header.getModeRules()));
     }

@@ -2,6 +2,7 @@ package io.listguard.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
@@ -12,6 +13,8 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.server.index.format.DirectoryIds;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of the new index. It is created, with its ancestors, when it is first written to. */
@@ -20,6 +23,7 @@ final class RestoredDirectory {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final BackupConnection connection;
+  private final StagingCopier copier;
   private final @Nullable RestoredDirectory parent;
   private final String name;
   private final String prefix;
@@ -34,7 +38,12 @@ final class RestoredDirectory {
   private volatile boolean replaced;
 
   private RestoredDirectory(
-      BackupConnection connection, @Nullable RestoredDirectory parent, String name, Entry entry) {
+      BackupConnection connection,
+      StagingCopier copier,
+      @Nullable RestoredDirectory parent,
+      String name,
+      Entry entry) {
+    this.copier = copier;
     this.connection = connection;
     this.parent = parent;
     this.name = name;
@@ -48,12 +57,12 @@ final class RestoredDirectory {
         parent == null || (parent.backed && entry.getDirectory().getBackingPrefix().equals(prefix));
   }
 
-  static RestoredDirectory openRoot(BackupConnection connection) {
-    return new RestoredDirectory(connection, null, "", Entry.getDefaultInstance());
+  static RestoredDirectory openRoot(BackupConnection connection, StagingCopier copier) {
+    return new RestoredDirectory(connection, copier, null, "", Entry.getDefaultInstance());
   }
 
   RestoredDirectory resolveChild(String childName, Entry entry) {
-    return new RestoredDirectory(connection, this, childName, entry);
+    return new RestoredDirectory(connection, copier, this, childName, entry);
   }
 
   String getPrefix() {
@@ -139,6 +148,7 @@ final class RestoredDirectory {
 
   synchronized void flushSlots() throws IOException {
     if (page.getSlotsCount() > 0) {
+      copier.copyObjects(page);
       sendPage(page);
       page.clear();
       pageBytes = 0;
@@ -147,6 +157,13 @@ final class RestoredDirectory {
 
   void adoptMarker(ObjectSummary marker) throws IOException {
     sendPage(RestoredPage.newBuilder().putMarkerEtagsByKey(marker.key(), marker.etag()));
+  }
+
+  /** Makes the new cluster delete staging objects. */
+  void releaseObjects(Set<String> keys) throws IOException {
+    for (List<String> batch : Iterables.partition(keys, MAX_PAGE_SLOTS)) {
+      sendPage(RestoredPage.newBuilder().addAllReleasedKeys(batch));
+    }
   }
 
   void markImported() throws IOException {

@@ -221,6 +221,7 @@ public record BucketTakeover(
                     .setOwnershipKey(objects.getOwnKey())
                     .setDelayMillis(previous.getLifetimeMillis() + marginMillis)
                     .setUnboundedCompletions(previous.getUnboundedCompletions())
+                    .setMaxSingleCopyBytes(config.maxSingleCopyBytes())
                     .setSettleMillis(config.getVisibilityDelay().toMillis())
                     .build());
   }

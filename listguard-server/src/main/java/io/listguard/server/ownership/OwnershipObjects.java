@@ -71,7 +71,7 @@ public record OwnershipObjects(
     return KEY_PATTERN.matcher(key).matches();
   }
 
-  static long parseIncarnation(String key) {
+  public static long parseIncarnation(String key) {
     return Long.parseUnsignedLong(key.substring(PREFIX.length()), 16);
   }
 

@@ -162,6 +162,10 @@ public final class BackupSupport {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT, "slots must have valid names and at most one directory");
     }
+    if (!page.getReleasedKeysList().stream().allMatch(StagingKeys::isStagingKey)) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "released_keys must start with " + STAGING_PREFIX);
+    }
     return takeover
         .requireUnfinishedRestore()
         .thenCompose(unused -> index.takeTimestamp())
@@ -220,6 +224,12 @@ public final class BackupSupport {
                     page.getDirectoryId(),
                     key,
                     Marker.newBuilder().setEtag(etag)));
+    if (page.getReleasedKeysCount() > 0) {
+      recorder.releaseObjects(
+          transaction,
+          transaction.getLayout(page.getDirectoryId()).getShardPartition(0),
+          Maps.toMap(page.getReleasedKeysList(), key -> ""));
+    }
     if (page.getMarkImported() && current.merged()) {
       transaction.markImported(page.getDirectoryId());
     }

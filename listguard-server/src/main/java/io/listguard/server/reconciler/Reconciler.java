@@ -76,6 +76,7 @@ import io.listguard.server.reconciler.prune.Pruner;
 import io.listguard.server.reconciler.prune.RetainedTombstoneSweeper;
 import io.listguard.server.upload.LeaseService;
 import io.listguard.server.upload.StagingCollector;
+import io.listguard.server.upload.StagingDeleter;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -265,6 +266,7 @@ public final class Reconciler implements AutoCloseable {
             scanLimiter,
             leases,
             writer,
+            new StagingDeleter(scheduler, store, ownership::limitDeadline),
             new StagingKeys(config.incarnation()));
     var relocator =
         new Relocator(

@@ -22,6 +22,7 @@ record RestoreEraser(Index index, RowFinder rowFinder, Consumer<Transaction> pre
           Table.PARENT_LINK,
           Table.OWNED_OBJECT,
           Table.MARKER,
+          Table.RELEASED_OBJECT,
           Table.SLOT_TASK,
           Table.RETAINED_TOMBSTONE);
 

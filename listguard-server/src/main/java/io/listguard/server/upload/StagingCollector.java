@@ -26,7 +26,6 @@ import io.listguard.server.index.coordinator.Index;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +55,7 @@ public record StagingCollector(
     ConcurrencyLimiter scanLimiter,
     LeaseService leases,
     ObjectWriter writer,
+    StagingDeleter deleter,
     StagingKeys stagingKeys) {
   private static final int MAX_SWEPT_KEYS_PER_LAG_BOUND = 200_000;
 
@@ -88,7 +88,7 @@ public record StagingCollector(
           .forEach(key -> likelyPartitions.put(key, release.row().address().partition()));
     }
     return findDeletable(likelyPartitions.keySet())
-        .thenCompose(this::deleteObjects)
+        .thenCompose(deleter::deleteObjects)
         .thenComposeAsync(
             deletedKeys ->
                 rowFinder
@@ -119,17 +119,6 @@ public record StagingCollector(
             revoked ->
                 Stream.concat(revoked.stream(), requireNonNull(byNeed.get(false)).stream())
                     .toList());
-  }
-
-  /** Returns the keys that were deleted. */
-  private CompletableFuture<Set<String>> deleteObjects(List<String> keys) {
-    return keys.isEmpty()
-        ? completedFuture(Set.of())
-        : writer
-            .deleteObjects(keys)
-            .thenApply(
-                failures ->
-                    Sets.difference(new LinkedHashSet<>(keys), failures.keySet()).immutableCopy());
   }
 
   /** The other objects of {@code release} are released again, for a later attempt. */
@@ -224,6 +213,7 @@ public record StagingCollector(
               page.forEach(row -> unowned.remove(row.address().key()));
               return completedFuture(true);
             })
-        .thenCompose(unused -> deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
+        .thenCompose(
+            unused -> deleter.deleteObjects(List.copyOf(unowned.values())).thenRun(() -> {}));
   }
 }

@@ -44,5 +44,10 @@ class LifeCycleCostTest {
 
     assertThat(writeCount.doubleValue() / FILE_COUNT).isLessThan(maxWritesPerFile);
     assertThat(fixture.getBacklog("/").getConverged()).isTrue();
+    assertThat(
+            fixture.bucket.getRequestCount(S3Operation.DELETE)
+                + fixture.bucket.getRequestCount(S3Operation.DELETE_OBJECTS))
+        .as("one request for each natural key, and batches for the staging keys")
+        .isLessThan(FILE_COUNT + FILE_COUNT / 20);
   }
 }

@@ -14,6 +14,7 @@ import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.reconciler.RestoreWorkload.Node;
@@ -172,13 +173,16 @@ class RestoreModelTest {
     fixture.disconnectedIncarnation = 0;
   }
 
+  /** A restore's copy of a staging object is not counted, because it replaces its source. */
   private Multiset<String> getStoredContents() {
+    var restoredClusterKeys = new StagingKeys(2);
     return HashMultiset.create(
         Maps.filterEntries(
                 fixture.bucket.getContents(),
                 object ->
                     !object.getValue().isEmpty()
-                        && !object.getKey().startsWith(BucketOwnership.PREFIX))
+                        && !object.getKey().startsWith(BucketOwnership.PREFIX)
+                        && restoredClusterKeys.parseLeaseId(object.getKey()).isEmpty())
             .values());
   }
 

@@ -534,21 +534,79 @@ class RestoreTest extends RandomWorkloadTestBase {
     createFiles();
     fixture.putFile("/d/staged", "staged");
     Path file = writeBackup("backup");
+    String oldKey = deleteWithSlowRequest("/d/staged");
+    replaceCluster();
+    restoreBackup(file);
+    assertThat(fixture.readFile("/d/staged")).isEqualTo("staged");
+    assertNoLossAfterLateDelete(oldKey);
+  }
+
+  @Test
+  void aSlowRequestOfTheOldClusterDeletesNothingAfterTheRecovery() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    String oldKey = deleteWithSlowRequest("/d/staged");
+    replaceCluster();
+    Restore.recoverFromBucket(connection, differences::add);
+
+    assertThat(fixture.listKeys())
+        .filteredOn(key -> key.startsWith(LOST_AND_FOUND) && !key.endsWith("/"))
+        .map(key -> fixture.readFile("/" + key))
+        .contains("staged");
+    assertNoLossAfterLateDelete(oldKey);
+  }
+
+  /** Returns the staging key of the file, whose delete the store applies after 24 hours. */
+  private String deleteWithSlowRequest(String path) {
+    String stagingKey = getObjectKey(path);
     fixture
         .bucket
         .getControl()
         .configure(Map.of("simulator.slow-body-rate", "1", "simulator.slow-body-delay", "24h"));
     long earlierDeleteCount = countDeleteRequests();
-    fixture.deletePath("/d/staged");
+    fixture.deletePath(path);
     fixture.world.runUntil(() -> countDeleteRequests() > earlierDeleteCount, LAST_REQUEST_DELAY);
     fixture.bucket.getControl().configure(Map.of("simulator.slow-body-rate", "0"));
-    replaceCluster();
-    restoreBackup(file);
-    Multiset<String> stored = getStoredContents();
+    return stagingKey;
+  }
 
+  private String getObjectKey(String path) {
+    return fixture.lookUp(NamespacePath.parse(path)).getFile().getObjectKey();
+  }
+
+  /** Checks that the late request removes {@code oldKey} alone, to which no file refers. */
+  private void assertNoLossAfterLateDelete(String oldKey) {
+    assertThat(fixture.listKeys())
+        .map(key -> getObjectKey("/" + key.replaceAll("/$", "")))
+        .doesNotContain(oldKey);
     fixture.killCluster();
+    fixture.world.runFor(LAST_REQUEST_DELAY);
+    Map<String, String> expected = new TreeMap<>(fixture.bucket.getContents());
+    assertThat(expected.remove(oldKey)).isEqualTo("staged");
+
     fixture.world.runFor(Duration.ofHours(25));
-    assertThat(getStoredContents()).isEqualTo(stored);
+    assertThat(fixture.bucket.getContents()).isEqualTo(expected).containsValue("staged");
+  }
+
+  @Test
+  void aRepeatedRestoreKeepsNoCopyOfTheInterruptedAttempt() throws IOException {
+    createFiles();
+    fixture.putFile("/d/staged", "staged");
+    Path file = writeBackup("backup");
+    fixture.putFile("/d/later", "later");
+    Multiset<String> stored = replaceCluster();
+    connection.beforeFinish = () -> connection.remainingRequestCount = 0;
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessage("interrupted");
+    assertThat(getStoredContents().count("later")).isEqualTo(2);
+    connection.beforeFinish = () -> {};
+    connection.remainingRequestCount = Integer.MAX_VALUE;
+
+    restoreBackup(file);
+    assertThat(fixture.listKeys())
+        .filteredOn(key -> !key.endsWith("/"))
+        .map(key -> fixture.readFile("/" + key))
+        .containsOnlyOnce("staged", "later");
+    checkConvergence(stored);
   }
 
   @ParameterizedTest

@@ -2,11 +2,9 @@ package io.listguard.server.bucket.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
-import io.listguard.common.Scheduler;
 import io.listguard.objectstore.CopySource;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectHead;
@@ -23,16 +21,13 @@ import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -50,17 +45,13 @@ public final class ObjectWriter {
   public static final String STAMP_NAME = ClaimStamp.NAME;
 
   private static final int MAX_CONCURRENT_PARTS = 16;
-  private static final int MAX_CONCURRENT_STAGING_DELETES = 128;
-  private static final int MAX_DELETE_RETRIES = 4;
-  private static final Duration INITIAL_DELAY = Duration.ofMillis(200);
-  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
-  private final Scheduler scheduler;
+  private final Executor executor;
   private final ObjectStore store;
   private final Function<@Nullable Instant, Instant> deadlineLimiter;
   private final long maxSingleCopyBytes;
   private final CopyAttributes attributes;
-  private final ConcurrencyLimiter stagingDeleteLimiter;
+
   private final MultipartEtagDefect copyDefect = new MultipartEtagDefect();
   private final MultipartEtagDefect deleteDefect = new MultipartEtagDefect();
   private final OptionalCondition putCondition = new OptionalCondition();
@@ -70,15 +61,15 @@ public final class ObjectWriter {
 
   /** {@code deadlineLimiter} is applied to each change, because a task can outlast a takeover. */
   public ObjectWriter(
-      Scheduler scheduler,
+      Executor executor,
       ObjectStore store,
       Function<@Nullable Instant, Instant> deadlineLimiter,
       long maxSingleCopyBytes,
       boolean assumesNoKmsContext) {
-    this.scheduler = scheduler;
+    this.executor = executor;
     this.store = store;
     this.deadlineLimiter = deadlineLimiter;
-    this.stagingDeleteLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_STAGING_DELETES);
+
     this.maxSingleCopyBytes = maxSingleCopyBytes;
     this.attributes = new CopyAttributes(store, maxSingleCopyBytes, assumesNoKmsContext);
   }
@@ -129,6 +120,18 @@ public final class ObjectWriter {
                                           }
                                           return etag;
                                         })));
+  }
+
+  /**
+   * Copies the object of {@code file} to the unused staging {@code key}, and returns the ETag of
+   * the copy. {@code claim} has the stamp, the deadline and the attempt count, and needs no row.
+   */
+  public CompletableFuture<String> copyToStagingKey(FileEntry file, String key, Claim claim) {
+    Claim fenced = claim.toBuilder().setFenced(!isCopiedInParts(file)).build();
+    var attempt = new ClaimAttempt(key, fenced, file, transaction -> {});
+    return attributes
+        .readForFallback(file, getDeadline(attempt))
+        .thenCompose(expected -> sendWrite(attempt, addStamp(expected, claim)));
   }
 
   private static ObjectMetadata addStamp(ObjectMetadata metadata, Claim claim) {
@@ -332,7 +335,7 @@ public final class ObjectWriter {
             maxSingleCopyBytes,
             LongMath.divide(length, ObjectStore.MAX_PART_COUNT, RoundingMode.CEILING));
     int partCount = (int) LongMath.divide(length, partBytes, RoundingMode.CEILING);
-    var limiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PARTS);
+    var limiter = new ConcurrencyLimiter(executor, MAX_CONCURRENT_PARTS);
     return Futures.mapAll(
             IntStream.range(0, partCount).boxed().toList(),
             part -> {
@@ -379,49 +382,5 @@ public final class ObjectWriter {
                       return Futures.runAll(page.uploads(), abortIfAbandoned)
                           .thenApply(unused -> page.nextStartAfter() != null);
                     }));
-  }
-
-  /**
-   * Deletes staging keys, which are never reused, and returns those that failed. Throttled keys are
-   * sent again with backoff.
-   */
-  public CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(List<String> keys) {
-    return deleteObjects(keys, new LinkedHashMap<>(), 0);
-  }
-
-  private CompletableFuture<Map<String, ObjectStoreException>> deleteObjects(
-      List<String> keys, Map<String, ObjectStoreException> failures, int retryCount) {
-    return sendStagingDeletes(keys)
-        .thenCompose(
-            failed -> {
-              keys.forEach(failures::remove);
-              failures.putAll(failed);
-              List<String> retried =
-                  List.copyOf(
-                      Maps.filterValues(failed, ObjectStoreException::isTransient).keySet());
-              if (retried.isEmpty() || retryCount == MAX_DELETE_RETRIES) {
-                return completedFuture(failures);
-              }
-              return Futures.backOff(scheduler, retryCount, INITIAL_DELAY, MAX_DELAY)
-                  .thenCompose(unused -> deleteObjects(retried, failures, retryCount + 1));
-            });
-  }
-
-  /** A batch has a body, so a store could apply it after its deadline, and after a restore. */
-  private CompletableFuture<Map<String, ObjectStoreException>> sendStagingDeletes(
-      List<String> keys) {
-    Map<String, ObjectStoreException> failures = new ConcurrentSkipListMap<>();
-    return Futures.runAll(
-            keys,
-            key ->
-                Futures.recover(
-                    stagingDeleteLimiter.run(
-                        () -> store.deleteObject(key, deadlineLimiter.apply(null))),
-                    ObjectStoreException.class,
-                    failure -> {
-                      failures.put(key, failure);
-                      return completedFuture(null);
-                    }))
-        .thenApply(unused -> failures);
   }
 }
