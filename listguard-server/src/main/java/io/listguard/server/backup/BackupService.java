@@ -46,6 +46,9 @@ public final class BackupService {
   /** An earlier command neither saves nor restores the rows that keep deleted files hidden. */
   private static final int MIN_WIRE_VERSION = 3;
 
+  /** An older command would keep the old cluster's staging keys; see {@link StagingCopier}. */
+  private static final int MIN_RESTORE_WIRE_VERSION = 5;
+
   private final Index index;
   private final long incarnation;
   private final BackupSupport reconciler;
@@ -79,11 +82,12 @@ public final class BackupService {
   }
 
   public CompletableFuture<BackupResponse> handleRequest(BackupRequest request, int wireVersion) {
-    if (wireVersion < MIN_WIRE_VERSION) {
+    int minWireVersion = request.hasBeginRestore() ? MIN_RESTORE_WIRE_VERSION : MIN_WIRE_VERSION;
+    if (wireVersion < minWireVersion) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
           "A backup or restore needs wire version %d, but the command has %d. Upgrade the command"
-              .formatted(MIN_WIRE_VERSION, wireVersion));
+              .formatted(minWireVersion, wireVersion));
     }
 
     return Futures.recover(

@@ -589,6 +589,39 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
+  void aCommandThatCopiesNoStagingObjectIsRefusedBeforeTheTakeover() throws IOException {
+    createFiles();
+    connection.wireVersion = 4;
+    Path file = writeBackup("backup");
+    replaceCluster();
+
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("Upgrade the command");
+    assertThat(fixture.bucket.getContents()).doesNotContainKey(BucketOwnership.PREFIX + 2);
+  }
+
+  @Test
+  void aStagingObjectThatIsDeletedBeforeItsCopyFailsOnlyThatAttempt() throws IOException {
+    createFiles();
+    fixture.createDirectory("/new");
+    fixture.putFile("/new/staged", "staged");
+    String stagingKey = getObjectKey("/new/staged");
+    Path file = writeBackup("backup");
+    replaceCluster();
+    connection.beforeRequest =
+        request -> {
+          if (request.getWritePage().getSlotsList().stream().anyMatch(slot -> slot.getName().equals("new"))) {
+            fixture.bucket.deleteObject(stagingKey);
+            fixture.world.runFor(LAST_REQUEST_DELAY);
+          }
+        };
+
+    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("Cannot copy the staging object '" + stagingKey);
+    restoreBackup(file);
+    assertThat(describeDifferences()).contains("REMOVED /new/staged");
+    assertThat(readNamespace()).containsKey("d/kept").doesNotContainKey("new/staged");
+  }
+
+  @Test
   void aRepeatedRestoreKeepsNoCopyOfTheInterruptedAttempt() throws IOException {
     createFiles();
     fixture.putFile("/d/staged", "staged");
