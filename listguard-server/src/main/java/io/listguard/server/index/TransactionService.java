@@ -78,9 +78,14 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
           @Override
           public CompletableFuture<PeerResponse> call(
               int nodeId, PeerRequest request, Duration timeout) {
-            return nodeId == config.nodeId()
-                ? handle(request)
-                : peers.call(nodeId, request, timeout);
+            if (nodeId == config.nodeId()) {
+              return handle(request);
+            }
+            // Those of the other nodes arrive in bursts, between which this node would seem idle.
+            if (request.getPartition().hasOperation()) {
+              batchPacer.recordRemoteArrival();
+            }
+            return peers.call(nodeId, request, timeout);
           }
 
           @Override

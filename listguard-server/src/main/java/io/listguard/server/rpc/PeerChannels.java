@@ -3,6 +3,7 @@ package io.listguard.server.rpc;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.NettyTransport;
@@ -14,6 +15,7 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.AdminResponse;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.server.index.common.Pacer;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.proto.PeerRequest;
@@ -46,6 +48,11 @@ public final class PeerChannels implements PeerTransport {
 
   private static final int READ_BATCHES_PER_ROUND_TRIP = 4;
 
+  /** A quarter of the longest delay of a partition's batch (journal/942-forwarding-per-tick.md). */
+  private static final Duration MAX_OPERATION_DELAY = Duration.ofMillis(8);
+
+  private static final int FULL_OPERATION_COUNT = 128;
+
   /**
    * A connection belongs to the calling event loop, or to the transport's if {@code loop} is null.
    */
@@ -55,6 +62,7 @@ public final class PeerChannels implements PeerTransport {
   private final Map<Integer, SendBatcher> batchers = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
   private final List<Executor> sendLoops;
+private final Pacer operationPacer;
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
@@ -73,6 +81,7 @@ public final class PeerChannels implements PeerTransport {
       IntToLongFunction roundTripNanos) {
     this.scheduler = scheduler;
     this.sendLoops = sendLoops;
+this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_COUNT);
     this.roundTripNanos = roundTripNanos;
     this.transport = transport;
     this.addresses = addresses;
@@ -111,16 +120,35 @@ public final class PeerChannels implements PeerTransport {
   @Override
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {
     long intervalNanos = getBatchIntervalNanos(nodeId, request);
-    if (intervalNanos == 0) {
-      return callNow(nodeId, request, timeout);
+    if (intervalNanos != 0) {
+      return callInBatch(nodeId, request, timeout, send -> getBatcher(nodeId).addSend(intervalNanos, send));
     }
-    SendBatcher batcher =
-        batchers.computeIfAbsent(
-            nodeId, id -> new SendBatcher(scheduler, sendLoops.get(id % sendLoops.size())));
+    return request.getPartition().hasOperation()
+        ? sendOperation(nodeId, request, timeout)
+        : callNow(nodeId, request, timeout);
+  }
+
+  /**
+   * On a busy node, the operations of one tick share a packet to each peer. Each has its own reply,
+   * so a slow partition delays no other.
+   */
+  private CompletableFuture<PeerResponse> sendOperation(int nodeId, PeerRequest request, Duration timeout) {
+    operationPacer.recordArrival();
+    CompletableFuture<PeerResponse> response =
+        operationPacer.isBusy() && isSmall(request)
+            ? callInBatch(nodeId, request, timeout, send -> getBatcher(nodeId).addPacedSend(operationPacer, send))
+            : Futures.call(() -> callNow(nodeId, request, timeout));
+    return response.whenComplete((value, failure) -> operationPacer.recordCompletions(1));
+  }
+
+  private SendBatcher getBatcher(int nodeId) {
+    return batchers.computeIfAbsent(
+        nodeId, id -> new SendBatcher(scheduler, sendLoops.get(id % sendLoops.size())));
+  }
+
+  private CompletableFuture<PeerResponse> callInBatch(int nodeId, PeerRequest request, Duration timeout, Executor batch) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(
-            unused -> callNow(nodeId, request, timeout),
-            send -> batcher.addSend(intervalNanos, send))
+        .thenComposeAsync(unused -> callNow(nodeId, request, timeout), batch)
         .whenCompleteAsync((value, failure) -> {}, scheduler.getCallerExecutor());
   }
 

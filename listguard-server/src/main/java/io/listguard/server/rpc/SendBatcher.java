@@ -1,6 +1,7 @@
 package io.listguard.server.rpc;
 
 import io.listguard.common.Scheduler;
+import io.listguard.server.index.common.Pacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,15 @@ final class SendBatcher {
       scheduler.scheduleSignal(
           Duration.ofNanos(Math.max(0, dueNanos - scheduler.nanoTime())),
           () -> sendLoop.execute(() -> takeBatch(scheduledBatchNumber).forEach(Runnable::run)));
+    }
+  }
+
+  /** Runs {@code send} on the send loop, at the latest when {@code pacer} starts its next batches. */
+  synchronized void addPacedSend(Pacer pacer, Runnable send) {
+    sends.add(send);
+    if (sends.size() == 1) {
+      long scheduledBatchNumber = batchNumber;
+      pacer.scheduleBatch(sendLoop, () -> takeBatch(scheduledBatchNumber).forEach(Runnable::run));
     }
   }
 

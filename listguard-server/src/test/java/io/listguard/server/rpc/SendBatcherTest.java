@@ -3,6 +3,7 @@ package io.listguard.server.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.server.index.common.Pacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +52,30 @@ class SendBatcherTest {
     assertThat(sends).hasSize(1);
   }
 
+  @Test
+  void pacedSendsOfContinuousArrivalsShareATick() {
+    var pacer = new Pacer(scheduler, SHORT_INTERVAL, Integer.MAX_VALUE);
+    IntStream.range(0, 100).forEach(caller -> pacer.recordArrival());
+    for (int index = 0; index < 5000; index++) {
+      pacer.recordArrival();
+      batcher.addPacedSend(pacer, createSend(index, SHORT_INTERVAL));
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+    scheduler.runFor(SCHEDULING_MARGIN);
+
+    assertThat(sends).map(Send::index).isEqualTo(IntStream.range(0, 5000).boxed().toList());
+    assertThat(sends).allSatisfy(send -> assertThat(send.delay).isLessThan(SHORT_INTERVAL.plus(SCHEDULING_MARGIN)));
+    assertThat(sends.stream().map(Send::sentNanos).distinct()).hasSizeLessThan(50);
+  }
+
   private void addSend(int index, Duration interval) {
+    batcher.addSend(interval.toNanos(), createSend(index, interval));
+  }
+
+  private Runnable createSend(int index, Duration interval) {
     long addedNanos = scheduler.nanoTime();
-    batcher.addSend(
-        interval.toNanos(),
-        () -> {
+    return () -> {
           long nowNanos = scheduler.nanoTime();
-          sends.add(new Send(index, interval, Duration.ofNanos(nowNanos - addedNanos), nowNanos));
-        });
+          sends.add(new Send(index, interval, Duration.ofNanos(nowNanos - addedNanos), nowNanos)); };
   }
 }

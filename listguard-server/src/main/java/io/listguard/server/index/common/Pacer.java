@@ -50,6 +50,11 @@ public final class Pacer {
     batches.forEach(Runnable::run);
   }
 
+  /** Restarts the idle timeout for a caller that waits for another node's batch. */
+  public synchronized void recordRemoteArrival() {
+    lastArrivalNanos = scheduler.nanoTime();
+  }
+
   public synchronized void recordCompletions(int callerCount) {
     activeCallerCount -= callerCount;
   }
