@@ -62,7 +62,7 @@ public final class PeerChannels implements PeerTransport {
   private final Map<Integer, SendBatcher> batchers = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
   private final List<Executor> sendLoops;
-private final Pacer operationPacer;
+  private final Pacer operationPacer;
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
@@ -81,7 +81,7 @@ private final Pacer operationPacer;
       IntToLongFunction roundTripNanos) {
     this.scheduler = scheduler;
     this.sendLoops = sendLoops;
-this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_COUNT);
+    this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_COUNT);
     this.roundTripNanos = roundTripNanos;
     this.transport = transport;
     this.addresses = addresses;
@@ -121,7 +121,8 @@ this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_C
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {
     long intervalNanos = getBatchIntervalNanos(nodeId, request);
     if (intervalNanos != 0) {
-      return callInBatch(nodeId, request, timeout, send -> getBatcher(nodeId).addSend(intervalNanos, send));
+      return callInBatch(
+          nodeId, request, timeout, send -> getBatcher(nodeId).addSend(intervalNanos, send));
     }
     return request.getPartition().hasOperation()
         ? sendOperation(nodeId, request, timeout)
@@ -132,11 +133,16 @@ this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_C
    * On a busy node, the operations of one tick share a packet to each peer. Each has its own reply,
    * so a slow partition delays no other.
    */
-  private CompletableFuture<PeerResponse> sendOperation(int nodeId, PeerRequest request, Duration timeout) {
+  private CompletableFuture<PeerResponse> sendOperation(
+      int nodeId, PeerRequest request, Duration timeout) {
     operationPacer.recordArrival();
     CompletableFuture<PeerResponse> response =
         operationPacer.isBusy() && isSmall(request)
-            ? callInBatch(nodeId, request, timeout, send -> getBatcher(nodeId).addPacedSend(operationPacer, send))
+            ? callInBatch(
+                nodeId,
+                request,
+                timeout,
+                send -> getBatcher(nodeId).addPacedSend(operationPacer, send))
             : Futures.call(() -> callNow(nodeId, request, timeout));
     return response.whenComplete((value, failure) -> operationPacer.recordCompletions(1));
   }
@@ -146,7 +152,8 @@ this.operationPacer = new Pacer(scheduler, MAX_OPERATION_DELAY, FULL_OPERATION_C
         nodeId, id -> new SendBatcher(scheduler, sendLoops.get(id % sendLoops.size())));
   }
 
-  private CompletableFuture<PeerResponse> callInBatch(int nodeId, PeerRequest request, Duration timeout, Executor batch) {
+  private CompletableFuture<PeerResponse> callInBatch(
+      int nodeId, PeerRequest request, Duration timeout, Executor batch) {
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(unused -> callNow(nodeId, request, timeout), batch)
         .whenCompleteAsync((value, failure) -> {}, scheduler.getCallerExecutor());

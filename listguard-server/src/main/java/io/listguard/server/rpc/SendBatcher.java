@@ -38,7 +38,9 @@ final class SendBatcher {
     }
   }
 
-  /** Runs {@code send} on the send loop, at the latest when {@code pacer} starts its next batches. */
+  /**
+   * Runs {@code send} on the send loop, at the latest when {@code pacer} starts its next batches.
+   */
   synchronized void addPacedSend(Pacer pacer, Runnable send) {
     sends.add(send);
     if (sends.size() == 1) {

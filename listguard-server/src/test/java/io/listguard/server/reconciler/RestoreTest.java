@@ -602,23 +602,28 @@ class RestoreTest extends RandomWorkloadTestBase {
   @Test
   void aStagingObjectThatIsDeletedBeforeItsCopyFailsOnlyThatAttempt() throws IOException {
     createFiles();
-    fixture.createDirectory("/new");
-    fixture.putFile("/new/staged", "staged");
-    String stagingKey = getObjectKey("/new/staged");
+    fixture.createDirectory("/d/new");
+    fixture.putFile("/d/new/staged", "staged");
+    fixture.createDirectory("/d/new/child");
+    fixture.putFile("/d/new/child/copied-first", "first");
+    String stagingKey = getObjectKey("/d/new/staged");
     Path file = writeBackup("backup");
     replaceCluster();
     connection.beforeRequest =
         request -> {
-          if (request.getWritePage().getSlotsList().stream().anyMatch(slot -> slot.getName().equals("new"))) {
+          if (request.getWritePage().getReleasedKeysCount() > 0) {
             fixture.bucket.deleteObject(stagingKey);
             fixture.world.runFor(LAST_REQUEST_DELAY);
           }
         };
 
-    assertThatThrownBy(() -> restoreBackup(file)).hasMessageContaining("Cannot copy the staging object '" + stagingKey);
+    assertThatThrownBy(() -> restoreBackup(file))
+        .hasMessageContaining("Cannot copy the staging object '" + stagingKey);
     restoreBackup(file);
-    assertThat(describeDifferences()).contains("REMOVED /new/staged");
-    assertThat(readNamespace()).containsKey("d/kept").doesNotContainKey("new/staged");
+    assertThat(describeDifferences()).contains("REMOVED /d/new/staged");
+    assertThat(readNamespace())
+        .containsEntry("d/new/child/copied-first", "first")
+        .doesNotContainKey("d/new/staged");
   }
 
   @Test

@@ -64,7 +64,9 @@ class SendBatcherTest {
     scheduler.runFor(SCHEDULING_MARGIN);
 
     assertThat(sends).map(Send::index).isEqualTo(IntStream.range(0, 5000).boxed().toList());
-    assertThat(sends).allSatisfy(send -> assertThat(send.delay).isLessThan(SHORT_INTERVAL.plus(SCHEDULING_MARGIN)));
+    assertThat(sends)
+        .allSatisfy(
+            send -> assertThat(send.delay).isLessThan(SHORT_INTERVAL.plus(SCHEDULING_MARGIN)));
     assertThat(sends.stream().map(Send::sentNanos).distinct()).hasSizeLessThan(50);
   }
 
@@ -75,7 +77,8 @@ class SendBatcherTest {
   private Runnable createSend(int index, Duration interval) {
     long addedNanos = scheduler.nanoTime();
     return () -> {
-          long nowNanos = scheduler.nanoTime();
-          sends.add(new Send(index, interval, Duration.ofNanos(nowNanos - addedNanos), nowNanos)); };
+      long nowNanos = scheduler.nanoTime();
+      sends.add(new Send(index, interval, Duration.ofNanos(nowNanos - addedNanos), nowNanos));
+    };
   }
 }
