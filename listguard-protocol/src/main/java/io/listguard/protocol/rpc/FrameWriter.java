@@ -91,7 +91,8 @@ final class FrameWriter {
   private static void writeMessage(MessageLite message, ByteBuf output) {
     int length = message.getSerializedSize();
     try {
-      var stream = CodedOutputStream.newInstance(output.nioBuffer(output.writerIndex(), length));
+      var stream =
+          CodedOutputStream.newInstance(output.internalNioBuffer(output.writerIndex(), length));
       message.writeTo(stream);
       stream.flush();
     } catch (IOException e) {

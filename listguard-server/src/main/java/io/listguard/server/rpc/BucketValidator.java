@@ -17,14 +17,17 @@ public record BucketValidator(
   public CompletableFuture<RpcMessage<Response>> handle(
       Principal principal, RpcMessage<Request> request) {
     String clientBucket = request.message().getBucket();
-    return clientBucket.isEmpty() || clientBucket.equals(bucket)
-        ? next.handle(principal, request)
-            .thenCompose(reply -> addStoreIdentity(reply, request.message().getProbeKey()))
-        : CompletableFuture.failedFuture(
-            new RequestException(
-                ErrorCode.INVALID_ARGUMENT,
-                "The client names the bucket '%s', but this cluster guards '%s'"
-                    .formatted(clientBucket, bucket)));
+    if (!clientBucket.isEmpty() && !clientBucket.equals(bucket)) {
+      return CompletableFuture.failedFuture(
+          new RequestException(
+              ErrorCode.INVALID_ARGUMENT,
+              "The client names the bucket '%s', but this cluster guards '%s'"
+                  .formatted(clientBucket, bucket)));
+    }
+    CompletableFuture<RpcMessage<Response>> result = next.handle(principal, request);
+    return request.message().hasOverlay()
+        ? result.thenCompose(reply -> addStoreIdentity(reply, request.message().getProbeKey()))
+        : result;
   }
 
   /** Lets the client check that its bucket of that name is on the cluster's store. */

@@ -29,11 +29,8 @@ public final class Rights {
       return;
     }
     Right required = getRequiredRight(request);
-    for (Grant grant : principal.getGrantsList()) {
-      if (Grants.includesRight(grant, required)
-          && (grant.getPath().equals("/") || hasNoPath(request))) {
-        return;
-      }
+    if (coversAnyPath(principal, required, request)) {
+      return;
     }
     // Clients look up the ancestors of the paths that they create.
     boolean allowAncestors = request.hasLookup() || request.hasResolve() || request.hasWatchPath();
@@ -47,13 +44,25 @@ public final class Rights {
    * grant.
    */
   public static void checkResponse(Principal principal, Request request, Response response) {
-    if (response.getLookup().hasFile() || response.getResolvedChild().hasFile()) {
+    if ((response.getLookup().hasFile() || response.getResolvedChild().hasFile())
+        && !coversAnyPath(principal, Right.RIGHT_READ, request)) {
       getPaths(request)
           .map(NamespacePath::parse)
           .forEach(
               path ->
                   Grants.checkPath(principal, Right.RIGHT_READ, path, /* allowAncestors= */ false));
     }
+  }
+
+  /** Returns whether a grant allows {@code request} without a parse of its paths. */
+  private static boolean coversAnyPath(Principal principal, Right required, Request request) {
+    for (Grant grant : principal.getGrantsList()) {
+      if (Grants.includesRight(grant, required)
+          && (grant.getPath().equals("/") || hasNoPath(request))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasNoPath(Request request) {
