@@ -44,7 +44,7 @@ final class NodeThreads implements Scheduler {
   NodeThreads(int coreCount) {
     int half = Math.max(1, coreCount / 2);
     workers = new SystemScheduler("worker", Math.max(2, coreCount));
-    clientLoops = new EventLoops("client", coreCount - coreCount / 2);
+    clientLoops = new EventLoops("client", coreCount);
     peerLoops = new EventLoops("peer", half);
     bulkLoops = new EventLoops("bulk", Math.max(1, coreCount / 4));
     var factory = new ThreadFactoryBuilder().setDaemon(true).setNameFormat("batch-%d").build();
