@@ -62,6 +62,7 @@ import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,6 +120,7 @@ public final class IndexNode {
                 scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
             this::reportSequencerTerm,
+            this::findSequencerRelay,
             this::findRows,
             this::isNodeDown,
             this::getRoundTripNanos);
@@ -151,6 +153,10 @@ public final class IndexNode {
 
   private Optional<TermReport> reportSequencerTerm() {
     return replicas.reportTerm(0);
+  }
+
+  private OptionalInt findSequencerRelay() {
+    return replicas.findRelay(0);
   }
 
   private Optional<ReplicaRows> findRows(int groupId) {

@@ -34,6 +34,7 @@ import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -91,6 +92,11 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
           @Override
           public Optional<TermReport> reportSequencerTerm() {
             return peers.reportSequencerTerm();
+          }
+
+          @Override
+          public OptionalInt findSequencerRelay() {
+            return peers.findSequencerRelay();
           }
 
           @Override
@@ -236,6 +242,9 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               + config.incarnation()
               + ", not "
               + request.getIncarnation());
+    }
+    if (request.getSequencer().getRelay()) {
+      return sequencerClient.relayRequest(request.getSequencer());
     }
     if (request.hasSequencer()) {
       Sequencer leader = sequencer.get();

@@ -298,6 +298,13 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::reportTerm);
   }
 
+  /** Returns {@link Topologies#findRelay} for this node, unless that member is down. */
+  public OptionalInt findRelay(int groupId) {
+    OptionalInt relayId =
+        Topologies.findRelay(context.topology().get(), groupId, context.config().nodeId());
+    return relayId.isPresent() && isNodeDown(relayId.getAsInt()) ? OptionalInt.empty() : relayId;
+  }
+
   /** Returns the rows of this node's replica of a group, if it has one. */
   public Optional<ReplicaRows> findRows(int groupId) {
     return Optional.ofNullable(replicas.get(groupId)).map(Replica::getRows);

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ public final class PeerChannels implements PeerTransport {
   private final NettyTransport transport;
   private final Supplier<Map<Integer, HostAndPort>> addresses;
   private final Supplier<Optional<TermReport>> sequencerTerm;
+  private final Supplier<OptionalInt> sequencerRelay;
   private final IntFunction<Optional<ReplicaRows>> rowsByGroupId;
   private final IntPredicate failureDetector;
   private final IntToLongFunction roundTripNanos;
@@ -76,6 +78,7 @@ public final class PeerChannels implements PeerTransport {
       NettyTransport transport,
       Supplier<Map<Integer, HostAndPort>> addresses,
       Supplier<Optional<TermReport>> sequencerTerm,
+      Supplier<OptionalInt> sequencerRelay,
       IntFunction<Optional<ReplicaRows>> rowsByGroupId,
       IntPredicate failureDetector,
       IntToLongFunction roundTripNanos) {
@@ -86,6 +89,7 @@ public final class PeerChannels implements PeerTransport {
     this.transport = transport;
     this.addresses = addresses;
     this.sequencerTerm = sequencerTerm;
+    this.sequencerRelay = sequencerRelay;
     this.rowsByGroupId = rowsByGroupId;
     this.failureDetector = failureDetector;
   }
@@ -109,6 +113,11 @@ public final class PeerChannels implements PeerTransport {
   @Override
   public Optional<TermReport> reportSequencerTerm() {
     return sequencerTerm.get();
+  }
+
+  @Override
+  public OptionalInt findSequencerRelay() {
+    return sequencerRelay.get();
   }
 
   @Override

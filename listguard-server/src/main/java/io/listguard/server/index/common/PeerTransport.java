@@ -8,6 +8,7 @@ import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** Delivers a request, at most once, to {@link TransactionService#handle} on another node. */
@@ -32,5 +33,10 @@ public interface PeerTransport {
   /** Returns the current term of this node's replica of the sequencer, if it has a running one. */
   default Optional<TermReport> reportSequencerTerm() {
     return Optional.empty();
+  }
+
+  /** Returns a nearby member of the sequencer's group, if this node is none. */
+  default OptionalInt findSequencerRelay() {
+    return OptionalInt.empty();
   }
 }

@@ -14,7 +14,9 @@ import io.listguard.server.index.proto.SnapshotPin;
 import io.listguard.server.index.proto.TimestampGrant;
 import io.listguard.server.index.proto.TransactionId;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends requests to the sequencer's leader, which it finds by trying each node in turn. */
@@ -33,12 +35,35 @@ public final class SequencerClient {
     this.retries = new RetryQueue(scheduler, "the sequencer");
   }
 
+  /**
+   * The first attempt goes through a relay if there is one. Its term spares the leader a round trip
+   * to its followers.
+   */
   CompletableFuture<TimestampGrant> requestTimestamp(
       long latestTimestamp, List<Long> writtenShardKeys) {
-    return read(SequencerRequest.newBuilder()
+    var request =
+        SequencerRequest.newBuilder()
             .setTimestampAfter(latestTimestamp)
-            .addAllWrittenShardKeys(writtenShardKeys))
+            .addAllWrittenShardKeys(writtenShardKeys);
+    var isFirstAttempt = new AtomicBoolean(true);
+    return LeaderCall.read(
+            scheduler,
+            retries,
+            () -> {
+              OptionalInt relayId =
+                  isFirstAttempt.getAndSet(false)
+                      ? transport.findSequencerRelay()
+                      : OptionalInt.empty();
+              return relayId.isPresent()
+                  ? sendToNode(relayId.getAsInt(), request.clone().setRelay(true))
+                  : send(request);
+            })
         .thenApply(PeerResponse::getGrant);
+  }
+
+  /** Makes one attempt to pass another node's request to the leader. */
+  public CompletableFuture<PeerResponse> relayRequest(SequencerRequest request) {
+    return send(request.toBuilder().clearRelay());
   }
 
   public CompletableFuture<Outcome> getOutcome(TransactionId id, long timestamp) {
@@ -83,17 +108,20 @@ public final class SequencerClient {
     if (request.hasTimestampAfter()) {
       transport.reportSequencerTerm().ifPresent(request::setSenderTerm);
     }
-    var envelope =
-        PeerRequest.newBuilder().setIncarnation(config.incarnation()).setSequencer(request).build();
-    return transport
-        .call(
-            nodeIds.get(Math.floorMod(index, nodeIds.size())), envelope, LeaderCall.ATTEMPT_TIMEOUT)
-        .thenApply(response -> LeaderCall.checkResponse(response, retries))
+    return sendToNode(nodeIds.get(Math.floorMod(index, nodeIds.size())), request)
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
                 leaderIndex.compareAndSet(index, index + 1);
               }
             });
+  }
+
+  private CompletableFuture<PeerResponse> sendToNode(int nodeId, SequencerRequest.Builder request) {
+    var envelope =
+        PeerRequest.newBuilder().setIncarnation(config.incarnation()).setSequencer(request).build();
+    return transport
+        .call(nodeId, envelope, LeaderCall.ATTEMPT_TIMEOUT)
+        .thenApply(response -> LeaderCall.checkResponse(response, retries));
   }
 }

@@ -16,11 +16,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Creates a cluster's first topology, and applies an operator's changes to its nodes. */
 public final class Topologies {
+  /** The largest group in which the leader and one follower are a quorum. */
+  private static final int MAX_RELAYING_MEMBER_COUNT = 3;
+
   private Topologies() {}
 
   /** Every founding node computes this for itself, so changing the result changes the format. */
@@ -172,5 +176,29 @@ public final class Topologies {
 
   private static RequestException createError(int nodeId, String problem) {
     return new RequestException(ErrorCode.INVALID_ARGUMENT, "Node " + nodeId + " " + problem);
+  }
+
+  /**
+   * Returns a member of a group in the zone of {@code nodeId}, if that node is none, and if one
+   * member's term completes the leader's quorum.
+   */
+  public static OptionalInt findRelay(Topology topology, int groupId, int nodeId) {
+    List<Integer> memberIds = topology.getGroups(groupId).getTargetIdsList();
+    if (memberIds.contains(nodeId) || memberIds.size() > MAX_RELAYING_MEMBER_COUNT) {
+      return OptionalInt.empty();
+    }
+    String zone = getZone(topology, nodeId);
+    return memberIds.stream()
+        .filter(id -> !zone.isEmpty() && getZone(topology, id).equals(zone))
+        .mapToInt(id -> id)
+        .findFirst();
+  }
+
+  private static String getZone(Topology topology, int nodeId) {
+    return topology.getNodesList().stream()
+        .filter(node -> node.getId() == nodeId)
+        .map(NodeRecord::getZone)
+        .findFirst()
+        .orElse("");
   }
 }
