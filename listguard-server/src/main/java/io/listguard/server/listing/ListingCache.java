@@ -7,6 +7,7 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.ValidInterval;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import java.util.Optional;
@@ -15,9 +16,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The encoded listings of authoritative directories on one node.
  *
- * <p>Invariant: a snapshot equals its directory at every timestamp from {@code validFrom} through
- * {@code validThrough}, and only the write feed or a read of every shard extends it to a later
- * timestamp.
+ * <p>Invariant: a snapshot equals its directory at every timestamp of its {@code validity}, and
+ * only the write feed or a read of every shard extends it to a later timestamp.
  */
 final class ListingCache {
   /** Loading a larger directory would delay its first page by seconds. */
@@ -33,13 +33,11 @@ final class ListingCache {
 
   static final class Snapshot {
     final EncodedListing listing;
-    final long validFrom;
-    private volatile long validThrough;
+    final ValidInterval validity;
 
     private Snapshot(EncodedListing listing, long validFrom, long validThrough) {
       this.listing = listing;
-      this.validFrom = validFrom;
-      this.validThrough = validThrough;
+      this.validity = new ValidInterval(validFrom, validThrough);
     }
 
     private int estimateBytes() {
@@ -68,28 +66,17 @@ final class ListingCache {
   }
 
   /**
-   * Returns a snapshot that is valid at {@code timestamp} or at a later {@code validFrom}. The
-   * result is empty if the directory is merged or too large.
+   * Returns a snapshot that is valid at {@code timestamp} or from a later one. The result is empty
+   * if the directory is merged or too large.
    */
   CompletableFuture<Optional<Snapshot>> getSnapshot(
       long directoryId, boolean includeEtags, long timestamp) {
     var key = new Key(directoryId, includeEtags);
     Snapshot cached = snapshots.getIfPresent(key);
-    return cached != null && extendSnapshot(cached, directoryId, timestamp)
+    return cached != null
+            && cached.validity.extendTo(timestamp, since -> index.isUnwritten(directoryId, since))
         ? CompletableFuture.completedFuture(Optional.of(cached))
         : refreshes.joinRead(key, timestamp, latest -> refreshSnapshot(key, latest));
-  }
-
-  /** Returns whether {@code snapshot} is valid through {@code timestamp}, without a read. */
-  private boolean extendSnapshot(Snapshot snapshot, long directoryId, long timestamp) {
-    long validThrough = snapshot.validThrough;
-    if (validThrough < timestamp) {
-      if (!index.isUnwritten(directoryId, validThrough)) {
-        return false;
-      }
-      snapshot.validThrough = timestamp;
-    }
-    return true;
   }
 
   boolean hasSnapshot(long directoryId, boolean includeEtags) {
@@ -99,7 +86,10 @@ final class ListingCache {
   /** Returns the listing at exactly {@code timestamp}, if the cache has it. */
   Optional<EncodedListing> findListing(long directoryId, boolean includeEtags, long timestamp) {
     return Optional.ofNullable(snapshots.getIfPresent(new Key(directoryId, includeEtags)))
-        .filter(cached -> cached.validFrom <= timestamp && timestamp <= cached.validThrough)
+        .filter(
+            cached ->
+                cached.validity.extendToInclude(
+                    timestamp, since -> index.isUnwritten(directoryId, since)))
         .map(cached -> cached.listing);
   }
 
@@ -111,7 +101,8 @@ final class ListingCache {
           .isMerged(key.directoryId(), timestamp)
           .thenCompose(merged -> merged ? refuseDirectory(key) : loadSnapshot(key, timestamp));
     }
-    if (cached.validThrough >= timestamp) {
+    long validThrough = cached.validity.getEnd();
+    if (validThrough >= timestamp) {
       return CompletableFuture.completedFuture(Optional.of(cached));
     }
     int maxChangeCount =
@@ -119,7 +110,7 @@ final class ListingCache {
     return Futures.recover(
         index
             .getDirectories()
-            .getFewChanges(key.directoryId(), cached.validThrough, maxChangeCount, timestamp)
+            .getFewChanges(key.directoryId(), validThrough, maxChangeCount, timestamp)
             .thenCompose(read -> updateSnapshot(key, cached, read, timestamp)),
         RequestException.class,
         failure -> {
@@ -133,7 +124,7 @@ final class ListingCache {
   private CompletableFuture<Optional<Snapshot>> updateSnapshot(
       Key key, Snapshot cached, DirectoryRead read, long timestamp) {
     if (read.changes().isEmpty()) {
-      cached.validThrough = timestamp;
+      cached.validity.setEnd(timestamp);
       return CompletableFuture.completedFuture(Optional.of(cached));
     }
     if (read.slotCount() > MAX_SLOT_COUNT) {

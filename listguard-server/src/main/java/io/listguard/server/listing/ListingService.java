@@ -189,7 +189,7 @@ public final class ListingService {
                 return readSharedPage(query, timestamp);
               }
               ListingCache.Snapshot snapshot = cached.get();
-              return snapshot.validFrom <= timestamp
+              return snapshot.validity.getStart() <= timestamp
                   ? selectPage(query, snapshot.listing, timestamp)
                   : readNewerSnapshot(query, directoryId, snapshot);
             });
@@ -198,7 +198,7 @@ public final class ListingService {
   /** Moves the listing's timestamp forward to the snapshot's, where the path must resolve again. */
   private CompletableFuture<Page> readNewerSnapshot(
       PageQuery query, long directoryId, ListingCache.Snapshot snapshot) {
-    long timestamp = snapshot.validFrom;
+    long timestamp = snapshot.validity.getStart();
     return paths
         .locate(query.path(), timestamp)
         .thenCompose(

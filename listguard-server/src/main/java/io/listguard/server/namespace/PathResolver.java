@@ -26,8 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * Maps paths to directories and back.
  *
  * <p>Invariant: a cached directory entry is used at timestamp T only if it was written by T and the
- * move log shows that it has not been renamed or deleted since it was read. Absent names and files
- * are never cached.
+ * move log shows that it has not been renamed or deleted since it was read. Other slots are in a
+ * {@link SlotCache}.
  */
 public final class PathResolver {
   private static final int MAX_CACHED_DIRECTORIES = 250_000;
@@ -35,11 +35,13 @@ public final class PathResolver {
   private record CachedSlot(Slot slot, long readTimestamp) {}
 
   private final Index index;
+  private final SlotCache otherSlots;
   private final Cache<SlotKey, CachedSlot> cache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_DIRECTORIES).executor(Runnable::run).build();
 
   PathResolver(Index index) {
     this.index = index;
+    this.otherSlots = new SlotCache(index);
   }
 
   public CompletableFuture<Location> locate(NamespacePath path, long timestamp) {
@@ -65,14 +67,22 @@ public final class PathResolver {
             new SlotKey(entry.getDirectory().getDirectoryId(), path.getNames().get(pathIds.size()));
         CachedSlot cached = cache.getIfPresent(key);
         if (cached == null || !isCurrent(cached)) {
-          return index
-              .getDirectories()
-              .getSlots(key.directoryId(), List.of(key.name()), timestamp, timestamp)
-              .thenCompose(read -> accept(key, read.slots().get(0).getSlot(), read.merged()));
+          return readSlot(key);
         }
         descend(cached.slot());
       }
       return CompletableFuture.completedFuture(new Location.Directory(getDirectory()));
+    }
+
+    private CompletableFuture<Location> readSlot(SlotKey key) {
+      SlotCache.CachedRead known = otherSlots.findSlot(key, timestamp);
+      if (known != null) {
+        return endWalk(key, known.parseSlot(), known.merged());
+      }
+      return index
+          .getDirectories()
+          .getSlots(key.directoryId(), List.of(key.name()), timestamp, timestamp)
+          .thenCompose(read -> accept(key, read.slots().get(0).getSlot(), read.merged()));
     }
 
     private boolean isCurrent(CachedSlot cached) {
@@ -89,6 +99,11 @@ public final class PathResolver {
         descend(slot);
         return advance();
       }
+      otherSlots.addSlot(key, slot, merged, timestamp);
+      return endWalk(key, slot, merged);
+    }
+
+    private CompletableFuture<Location> endWalk(SlotKey key, Slot slot, boolean merged) {
       var position = new Position(getDirectory(), key.name());
       List<String> remaining = path.getNames().subList(pathIds.size(), path.getNames().size());
       Location location;

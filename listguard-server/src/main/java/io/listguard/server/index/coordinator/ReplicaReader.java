@@ -3,6 +3,7 @@ package io.listguard.server.index.coordinator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.listguard.server.index.common.PeerTransport;
+import io.listguard.server.index.common.ValidInterval;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
@@ -26,20 +27,8 @@ final class ReplicaReader {
 
   private record Shard(long directoryHashKey, int partition) {}
 
-  /** A shard's state from {@code validFrom} through {@code validThrough}. */
-  private static final class Validation {
-    final ShardHeader header;
-    final long logIndex;
-    final long validFrom;
-    volatile long validThrough;
-
-    Validation(ShardHeader header, long logIndex, long timestamp) {
-      this.header = header;
-      this.logIndex = logIndex;
-      this.validFrom = timestamp;
-      this.validThrough = timestamp;
-    }
-  }
+  /** A shard's state during {@code validity}, which a replica has from {@code logIndex} on. */
+  private record Validation(ShardHeader header, long logIndex, ValidInterval validity) {}
 
   private final TimestampSource timestamps;
   private final PeerTransport transport;
@@ -62,8 +51,9 @@ final class ReplicaReader {
           .asMap()
           .merge(
               new Shard(DirectoryIds.toHashKey(query.getDirectoryId()), partition),
-              new Validation(header, result.getCompleteLogIndex(), timestamp),
-              (known, added) -> known.validThrough > added.validThrough ? known : added);
+              new Validation(
+                  header, result.getCompleteLogIndex(), new ValidInterval(timestamp, timestamp)),
+              (known, added) -> known.validity.getEnd() > timestamp ? known : added);
     }
   }
 
@@ -95,17 +85,12 @@ final class ReplicaReader {
   private @Nullable Validation findValidation(long directoryId, int partition, long timestamp) {
     Validation validation =
         validations.getIfPresent(new Shard(DirectoryIds.toHashKey(directoryId), partition));
-    if (validation == null || timestamp < validation.validFrom) {
-      return null;
-    }
-    long validThrough = validation.validThrough;
-    if (timestamp > validThrough) {
-      if (!timestamps.getLastWrites().isShardUnwritten(directoryId, partition, validThrough)) {
-        return null;
-      }
-      validation.validThrough = timestamp;
-    }
-    return validation;
+    LastWriteTable lastWrites = timestamps.getLastWrites();
+    return validation != null
+            && validation.validity.extendToInclude(
+                timestamp, since -> lastWrites.isShardUnwritten(directoryId, partition, since))
+        ? validation
+        : null;
   }
 
   /** Returns null if {@code rows} may have a write after {@code timestamp}. */

@@ -1,0 +1,110 @@
+package io.listguard.server.listing;
+
+import static io.listguard.server.testing.NamespaceFixture.decodeEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.ListRequest;
+import io.listguard.server.namespace.Location;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 has no replica of partition 0, and the directory has a shard in every partition. */
+class CachedReadTest {
+  private static final int FILE_COUNT = 12;
+
+  private final ListingFixture fixture = new ListingFixture(1, 4, 1 << 20, 1 << 20);
+  private final ListingFixture.Services node = fixture.cluster.getNode(0).services();
+  private int shardRequestCount;
+
+  @BeforeEach
+  void createFiles() {
+    var leader = fixture.cluster.getNode(1);
+    fixture
+        .cluster
+        .getGroups()
+        .forEach(group -> group.elect(leader.process(), leader.transactions()));
+    fixture.createDirectory("/d");
+    fixture.createDirectory("/other");
+    for (int i = 0; i < FILE_COUNT; i++) {
+      fixture.createFile("/d/" + i, 1);
+    }
+    fixture.world.runFor(Duration.ofSeconds(2));
+    fixture.cluster.setRequestFilter(
+        request -> {
+          shardRequestCount += request.getPartition().hasReadShard() ? 1 : 0;
+          return request;
+        });
+  }
+
+  private long takeTimestamp() {
+    return fixture.world.await(node.index().takeTimestamp());
+  }
+
+  private CompletableFuture<Location> locatePath(String path, long timestamp) {
+    return node.namespace().getPaths().locate(NamespacePath.parse(path), timestamp);
+  }
+
+  private boolean hasFile(String path, long timestamp) {
+    return fixture.world.await(locatePath(path, timestamp)) instanceof Location.File;
+  }
+
+  private int countListedFiles() {
+    var request = ListRequest.newBuilder().setPath("/d").build();
+    return decodeEntries(fixture.world.await(node.listings().list(request))).size();
+  }
+
+  private void checkFiles() {
+    assertThat(countListedFiles()).isEqualTo(FILE_COUNT);
+    for (int i = 0; i < 2 * FILE_COUNT; i++) {
+      assertThat(hasFile("/d/" + i, takeTimestamp())).isEqualTo(i < FILE_COUNT);
+    }
+  }
+
+  @Test
+  void repeatedReadsOfAnUnwrittenDirectorySendNoShardRequest() {
+    checkFiles();
+    fixture.createFile("/other/file", 1);
+    shardRequestCount = 0;
+
+    checkFiles();
+
+    assertThat(shardRequestCount).isZero();
+  }
+
+  @Test
+  void listingAfterAWriteAsksOnlyTheWrittenShard() {
+    checkFiles();
+    fixture.deletePath("/d/0");
+    shardRequestCount = 0;
+
+    assertThat(countListedFiles()).isEqualTo(FILE_COUNT - 1);
+    assertThat(shardRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void writesInvalidateCachedFilesAndAbsentNames() {
+    checkFiles();
+
+    fixture.renamePath("/d/0", "/d/" + FILE_COUNT);
+
+    assertThat(hasFile("/d/0", takeTimestamp())).isFalse();
+    assertThat(hasFile("/d/" + FILE_COUNT, takeTimestamp())).isTrue();
+  }
+
+  @Test
+  void readAtAnEarlierTimestampIgnoresLaterCachedState() {
+    long before = takeTimestamp();
+    for (int i = 0; i < FILE_COUNT; i++) {
+      fixture.deletePath("/d/" + i);
+    }
+    fixture.world.runFor(Duration.ofSeconds(2));
+
+    for (int i = 0; i < FILE_COUNT; i++) {
+      assertThat(hasFile("/d/" + i, takeTimestamp())).isFalse();
+      assertThat(hasFile("/d/" + i, before)).isTrue();
+    }
+  }
+}
