@@ -205,6 +205,7 @@ public final class IndexNode {
   }
 
   private void start() throws IOException {
+    var connections = ConnectionLimits.forProcess(settings.get(NodeSettings.MAX_CONNECTIONS));
     Index index = services.getTransactions().getIndex();
     var tokens =
         new TokenRegistry(
@@ -249,7 +250,8 @@ public final class IndexNode {
                     getPeerAddresses().keySet(), Set.of(settings.get(NodeSettings.NODE_ID))));
 
     startPeerServer(
-        services.createHandler(next -> admin.createHandler(watcher.createPeerHandler(next))));
+        services.createHandler(next -> admin.createHandler(watcher.createPeerHandler(next))),
+        connections.peerCount());
     resources.register(auditLog::close);
     resources.register(services::close);
     resources.register(replicas::close);
@@ -280,6 +282,7 @@ public final class IndexNode {
     RpcServer clientServer =
         startClientServer(
             scheduler.clientLoops,
+            connections.clientCount(),
             new EndpointAdvertiser(
                 replicas::getClientEndpoints,
                 new RequestRecorder(
@@ -295,15 +298,17 @@ public final class IndexNode {
         .openListener(
             httpAddress,
             TlsSettings.createServerContext(settings, httpAddress),
+            connections.httpCount(),
             new HttpEndpoint(signer, tokens, status, metrics)::initializeSocket);
     LOG.info("Listening for clients on {} and HTTP on {}", clientServer.getAddress(), httpAddress);
   }
 
-  private void startPeerServer(RequestHandler adminHandler) throws IOException {
+  private void startPeerServer(RequestHandler adminHandler, int maxConnections) throws IOException {
     TransactionService transactions = services.getTransactions();
     startServer(
         NodeSettings.PEER_ADDRESS,
         RpcServer.builder(scheduler.peerLoops, this::authenticatePeer)
+            .setLimits(RpcLimits.DEFAULTS.withMaxConnections(maxConnections))
             .setControlLoops(scheduler.pingLoop)
             .addService(
                 RpcService.RAFT,
@@ -327,14 +332,15 @@ public final class IndexNode {
     return principal;
   }
 
-  private RpcServer startClientServer(EventLoops loops, RequestHandler handler) throws IOException {
+  private RpcServer startClientServer(EventLoops loops, int maxConnections, RequestHandler handler)
+      throws IOException {
     long maxInFlightBytes =
         Runtime.getRuntime().maxMemory()
             / 100
             * settings.get(NodeSettings.MAX_IN_FLIGHT_HEAP_PERCENT);
     var limits =
         new RpcLimits(
-            settings.get(NodeSettings.MAX_CONNECTIONS),
+            maxConnections,
             Math.min(settings.get(NodeSettings.MAX_REQUEST_SIZE), maxInFlightBytes / 2),
             maxInFlightBytes,
             settings.get(NodeSettings.MAX_CALLS_PER_CONNECTION));

@@ -139,6 +139,16 @@ public final class EventLoops implements AutoCloseable {
   public Channel openListener(
       HostAndPort address, @Nullable SslContext tls, Consumer<Channel> initializer)
       throws IOException {
+    return openListener(address, tls, Integer.MAX_VALUE, initializer);
+  }
+
+  /** As the other form, but closes a new socket at once while {@code maxSocketCount} are open. */
+  public Channel openListener(
+      HostAndPort address,
+      @Nullable SslContext tls,
+      int maxSocketCount,
+      Consumer<Channel> initializer)
+      throws IOException {
     var childHandler =
         new ChannelInitializer<>() {
           @Override
@@ -155,6 +165,7 @@ public final class EventLoops implements AutoCloseable {
             .channelFactory((ChannelFactory<ServerChannel>) EventLoops::createServerSocket)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .handler(new AcceptLimiter(maxSocketCount))
             .childHandler(childHandler)
             .bind(address.getHost(), address.getPort())
             .awaitUninterruptibly();

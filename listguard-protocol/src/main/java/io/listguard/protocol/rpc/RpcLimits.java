@@ -14,6 +14,10 @@ public record RpcLimits(
     int maxConnections, long maxRequestBytes, long maxInFlightBytes, int maxCallsPerConnection) {
   public static final RpcLimits DEFAULTS = new RpcLimits(50_000, 64 << 20, 256 << 20, 16_384);
 
+  public RpcLimits withMaxConnections(int count) {
+    return new RpcLimits(count, maxRequestBytes, maxInFlightBytes, maxCallsPerConnection);
+  }
+
   /** How long a node holds a request that watches a path. */
   public static final Duration MAX_WATCH_DURATION = Duration.ofSeconds(5);
 }

@@ -1,5 +1,7 @@
 package io.listguard.protocol.rpc;
 
+import com.google.common.math.IntMath;
+
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Listens on one TCP port, and passes the requests of authenticated connections to handlers. */
 public final class RpcServer implements AutoCloseable {
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** This many connections past the limit are told the reason. Further ones are just closed. */
+  static final int MAX_REFUSED_CONNECTIONS = 64;
 
   /** A connection with more unsent reply bytes is not read until its caller has caught up. */
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
@@ -163,6 +168,7 @@ public final class RpcServer implements AutoCloseable {
           eventLoops.openListener(
               address,
               tls,
+              IntMath.saturatedAdd(limits.maxConnections(), MAX_REFUSED_CONNECTIONS),
               socket -> {
                 context.connections.add(socket);
                 socket.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);

@@ -1,5 +1,8 @@
 package io.listguard.protocol.rpc;
 
+import com.google.common.io.Closer;
+import java.net.Socket;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -288,5 +291,20 @@ class RpcTest {
     first.close();
     awaitConnection(third);
     assertThat(getErrorCode(sendText(first, "echo"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void closesSocketsPastTheLimitBeforeTheirHandshake() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      HostAndPort address = server.getAddress();
+      for (int i = 0; i <= LIMITS.maxConnections() + RpcServer.MAX_REFUSED_CONNECTIONS; i++) {
+        sockets.add(closer.register(new Socket(address.getHost(), address.getPort())));
+      }
+      Socket last = sockets.get(sockets.size() - 1);
+      last.setSoTimeout((int) RpcServer.HANDSHAKE_TIMEOUT.toMillis() / 2);
+      assertThat(last.getInputStream().read()).isEqualTo(-1);
+    }
+    awaitConnection(openChannel("client"));
   }
 }

@@ -1,5 +1,9 @@
 package io.listguard.server.replication.jraft;
 
+import com.google.common.base.Throwables;
+import java.util.stream.Stream;
+import java.nio.channels.FileChannel;
+
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -233,7 +237,25 @@ public final class VerifiedSnapshotStorage extends LocalSnapshotStorage {
   }
 
   private void reportCorruption(Exception cause) {
-    failureHandler.accept(
-        new StorageException("The snapshot in " + directory + " is corrupt", cause));
+    String problem =
+        lacksDescriptors(cause)
+            ? " cannot be opened, because the node is at its limit of open files"
+            : " is corrupt";
+    failureHandler.accept(new StorageException("The snapshot in " + directory + problem, cause));
+  }
+
+  /**
+   * The library only logs its own failure to open a file, so the condition is also tested again.
+   */
+  private boolean lacksDescriptors(Exception cause) {
+    Throwable probeFailure = cause;
+    try {
+      FileChannel.open(Path.of(directory.toString())).close();
+    } catch (IOException e) {
+      probeFailure = e;
+    }
+    return Stream.of(cause, probeFailure)
+        .flatMap(failure -> Throwables.getCausalChain(failure).stream())
+        .anyMatch(failure -> String.valueOf(failure.getMessage()).contains("Too many open files"));
   }
 }
