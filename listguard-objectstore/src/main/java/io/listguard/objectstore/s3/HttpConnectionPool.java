@@ -1,5 +1,7 @@
 package io.listguard.objectstore.s3;
 
+import io.listguard.protocol.rpc.HostConnector;
+
 import io.listguard.common.Units;
 import io.listguard.protocol.rpc.EventLoops;
 import io.netty.bootstrap.Bootstrap;
@@ -27,8 +29,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.resolver.DefaultAddressResolverGroup;
-import io.netty.resolver.NoopAddressResolverGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -81,6 +81,10 @@ final class HttpConnectionPool implements AutoCloseable {
   private final int port;
   private final @Nullable SslContext tls;
   private final @Nullable URI proxy;
+
+  /** Connects to the proxy, if there is one. */
+  private final HostConnector connector;
+
   private final Duration idleTimeout;
   private final int maxConnections;
   private final Duration queueTimeout;
@@ -102,6 +106,11 @@ final class HttpConnectionPool implements AutoCloseable {
     boolean secure = endpoint.getScheme().equals("https");
     host = endpoint.getHost();
     port = endpoint.getPort() >= 0 ? endpoint.getPort() : secure ? 443 : 80;
+    connector =
+        new HostConnector(
+            proxy == null ? host : proxy.getHost(),
+            proxy == null ? port : proxy.getPort(),
+            HostConnector.Selection.ROUND_ROBIN);
     try {
       tls =
           secure
@@ -156,8 +165,15 @@ final class HttpConnectionPool implements AutoCloseable {
     }
   }
 
-  private static HttpProxyHandler createProxyHandler(URI proxy) {
-    var address = new InetSocketAddress(proxy.getHost(), proxy.getPort());
+  private ChannelFuture connectSocket(Channel socket, InetSocketAddress address) {
+    if (proxy == null) {
+      return socket.connect(address);
+    }
+    socket.pipeline().addFirst(createProxyHandler(proxy, address));
+    return socket.connect(InetSocketAddress.createUnresolved(host, port));
+  }
+
+  private static HttpProxyHandler createProxyHandler(URI proxy, InetSocketAddress address) {
     if (proxy.getUserInfo() == null) {
       return new HttpProxyHandler(address);
     }
@@ -235,7 +251,7 @@ final class HttpConnectionPool implements AutoCloseable {
     void connect(Exchange first) {
       exchange = first;
       shard.connections.add(this);
-      ChannelFuture attempt =
+      Bootstrap bootstrap =
           new Bootstrap()
               .group(shard.loop)
               .channelFactory((ChannelFactory<Channel>) EventLoops::createSocket)
@@ -243,12 +259,9 @@ final class HttpConnectionPool implements AutoCloseable {
               .option(
                   ChannelOption.RECVBUF_ALLOCATOR,
                   new AdaptiveRecvByteBufAllocator(4096, 16_384, MAX_READ_BYTES))
-              .resolver(
-                  proxy == null
-                      ? DefaultAddressResolverGroup.INSTANCE
-                      : NoopAddressResolverGroup.INSTANCE)
-              .handler(createInitializer())
-              .connect(host, port);
+              .handler(createInitializer());
+      ChannelFuture attempt =
+          connector.openConnection(bootstrap, HttpConnectionPool.this::connectSocket);
       if (attempt.cause() != null) {
         // Without a socket, as when descriptors run out, a listener would run off the event loop.
         abort(attempt.cause());
@@ -258,6 +271,11 @@ final class HttpConnectionPool implements AutoCloseable {
       attempt.addListener(
           result -> {
             if (!result.isSuccess()) {
+              if (exchange != null && connector.hasUsableAddress()) {
+                // Nothing was sent, so the request can go to another address.
+                shard.waiting.addFirst(exchange);
+                exchange = null;
+              }
               abort(result.cause());
             } else if (exchange != null) {
               startExchange(first);
@@ -269,9 +287,7 @@ final class HttpConnectionPool implements AutoCloseable {
       return new ChannelInitializer<>() {
         @Override
         protected void initChannel(Channel channel) {
-          if (proxy != null) {
-            channel.pipeline().addLast(createProxyHandler(proxy));
-          }
+
           if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
           }

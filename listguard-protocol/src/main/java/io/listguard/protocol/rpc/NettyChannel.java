@@ -54,6 +54,7 @@ final class NettyChannel implements RpcChannel {
   private final EventLoop loop;
   private final TimeoutTicker ticker;
   private final HostAndPort address;
+  private final HostConnector connector;
   private final String token;
   private final @Nullable SslContext tls;
   private final AdaptiveTimeout heartbeatTimeout;
@@ -90,6 +91,8 @@ final class NettyChannel implements RpcChannel {
     this.loop = loop;
     this.ticker = eventLoops.getTicker(loop);
     this.address = address;
+    connector =
+        new HostConnector(address.getHost(), address.getPort(), HostConnector.Selection.FIRST);
     this.token = token;
     this.tls = tls;
     this.heartbeatTimeout = new AdaptiveTimeout(minHeartbeatTimeout, System.nanoTime());
@@ -182,16 +185,18 @@ final class NettyChannel implements RpcChannel {
             .pipeline()
             .addLast(tls.newHandler(socket.alloc(), address.getHost(), address.getPort()));
       }
-      new Bootstrap()
-          .group(loop)
-          .channelFactory((ChannelFactory<Channel>) () -> socket)
-          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-          .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
-          .option(
-              ChannelOption.RECVBUF_ALLOCATOR,
-              new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10))
-          .handler(this)
-          .connect(address.getHost(), address.getPort())
+      Bootstrap bootstrap =
+          new Bootstrap()
+              .group(loop)
+              .channelFactory((ChannelFactory<Channel>) () -> socket)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
+              .option(
+                  ChannelOption.RECVBUF_ALLOCATOR,
+                  new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10))
+              .handler(this);
+      connector
+          .openConnection(bootstrap, Channel::connect)
           .addListener(
               attempt -> {
                 if (attempt.isSuccess()) {
