@@ -1,5 +1,7 @@
 package io.listguard.client;
 
+import io.listguard.protocol.NamespacePath;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
@@ -24,7 +26,10 @@ record AttributeReader(ObjectStore store, String key, String etag) {
                     Kind.PRECONDITION_FAILED,
                     "The object " + key + " has ETag " + head.summary().etag() + ", not " + etag);
               }
-              ObjectMetadata shown = head.metadata();
+              ObjectMetadata shown =
+                  key.startsWith(NamespacePath.RESERVED_NAME + "/")
+                      ? head.metadata().restoreStorageClass()
+                      : head.metadata();
               ObjectMetadata metadata =
                   new ObjectMetadata(
                           shown.contentType(),

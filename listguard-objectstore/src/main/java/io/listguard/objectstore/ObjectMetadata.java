@@ -24,6 +24,8 @@ public record ObjectMetadata(
   public static final String TAGGING = "x-amz-tagging";
 
   public static final String STORAGE_CLASS = "x-amz-storage-class";
+  private static final String DEFERRED_CLASS_NAME = "listguard-class";
+
   public static final String ENCRYPTION = "x-amz-server-side-encryption";
 
   /** Amazon S3 never returns this attribute. */
@@ -77,5 +79,30 @@ public record ObjectMetadata(
     changed.putAll(changes);
     changed.values().removeIf(String::isEmpty);
     return new ObjectMetadata(contentType, userMetadata, changed);
+  }
+
+  /**
+   * Returns the attributes for a short-lived copy. A cold class is billed for months, so the copy
+   * only records its source's class, in user metadata.
+   */
+  public ObjectMetadata deferStorageClass() {
+    String storageClass = headers.getOrDefault(STORAGE_CLASS, "STANDARD");
+    if (storageClass.equals("STANDARD")) {
+      return this;
+    }
+    Map<String, String> extended = new HashMap<>(userMetadata);
+    extended.put(DEFERRED_CLASS_NAME, storageClass);
+    return new ObjectMetadata(contentType, extended, headers)
+        .withHeaders(Map.of(STORAGE_CLASS, ""));
+  }
+
+  /** Undoes {@link #deferStorageClass}. */
+  public ObjectMetadata restoreStorageClass() {
+    Map<String, String> remaining = new HashMap<>(userMetadata);
+    String storageClass = remaining.remove(DEFERRED_CLASS_NAME);
+    return storageClass == null
+        ? this
+        : new ObjectMetadata(contentType, remaining, headers)
+            .withHeaders(Map.of(STORAGE_CLASS, storageClass));
   }
 }

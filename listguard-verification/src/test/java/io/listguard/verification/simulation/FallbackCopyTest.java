@@ -769,4 +769,33 @@ class FallbackCopyTest {
     assertThat(readStoredMetadata("staging/day/part")).containsEntry("job", "second");
     assertThat(listFiles("/")).containsExactly("third/day/part");
   }
+
+  @Test
+  void fallbackCopyIsNotColdButItsFileStaysCold() {
+    ObjectMetadata cold =
+        ObjectMetadata.EMPTY.withHeaders(Map.of(ObjectMetadata.STORAGE_CLASS, "GLACIER_IR"));
+    bucket.putObject("staging/day/part", "first", cold);
+    world.runFor(LAG.multipliedBy(3));
+    renamePath("/staging/day/part", "/output");
+    changeOldKey(/* overwritten= */ true);
+
+    assertThat(bucket.getContents().keySet())
+        .filteredOn(key -> key.startsWith(".listguard/staging/"))
+        .isNotEmpty()
+        .allSatisfy(
+            key ->
+                assertThat(readStoredMetadata(key).headers())
+                    .doesNotContainKey(ObjectMetadata.STORAGE_CLASS));
+    ObjectMetadata shown = world.await(world.await(client.openAsync("/output")).readMetadata());
+    assertThat(shown.headers()).containsAllEntriesOf(cold.headers());
+    assertThat(shown.userMetadata()).isEmpty();
+
+    assertConvergesTo(Map.of("output", "first", "staging/day/part", "second job"));
+    assertThat(readStoredMetadata("output").headers()).containsAllEntriesOf(cold.headers());
+    assertThat(readStoredMetadata("output").userMetadata()).containsOnlyKeys("listguard-claim");
+  }
+
+  private ObjectMetadata readStoredMetadata(String key) {
+    return bucket.awaitRequest(store -> store.headObject(key)).metadata();
+  }
 }

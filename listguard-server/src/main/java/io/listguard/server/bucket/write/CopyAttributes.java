@@ -48,7 +48,8 @@ public record CopyAttributes(
    * copy removes no source.
    */
   CompletableFuture<ObjectMetadata> readForFallback(FileEntry file, Instant deadline) {
-    return readAttributes(file, deadline, /* isFallback= */ true);
+    return readAttributes(file, deadline, /* isFallback= */ true)
+        .thenApply(ObjectMetadata::deferStorageClass);
   }
 
   private CompletableFuture<ObjectMetadata> readAttributes(
@@ -81,6 +82,9 @@ public record CopyAttributes(
             head -> {
               checkSource(file, head);
               ObjectMetadata metadata = head.metadata().withHeaders(head.verbatimHeaders());
+              if (!isClientUpload(file) && !StagingKeys.isNaturalKey(file.getObjectKey())) {
+                metadata = metadata.restoreStorageClass();
+              }
               String context = file.getHeadersOrDefault(ObjectMetadata.ENCRYPTION_CONTEXT, "");
               if (!context.isEmpty() && usesKms(metadata)) {
                 metadata = metadata.withHeaders(Map.of(ObjectMetadata.ENCRYPTION_CONTEXT, context));
