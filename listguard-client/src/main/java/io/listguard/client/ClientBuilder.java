@@ -198,6 +198,7 @@ public final class ClientBuilder {
     return new StoreConnection(
         () -> shared != null ? shared : openStore(environment, provider),
         shared == null ? SharedStores::releaseStore : unused -> {},
+        provider instanceof CredentialsProviders.Loaded loaded ? loaded::close : () -> {},
         clientScheduler,
         storeTimeout);
   }

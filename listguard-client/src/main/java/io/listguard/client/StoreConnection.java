@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
   private final Supplier<ObjectStore> factory;
   private final Consumer<ObjectStore> releaser;
+  private final Runnable providerCloser;
   private final Scheduler scheduler;
   private final Duration timeout;
   private @Nullable RetryingObjectStore store;
@@ -23,10 +24,12 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
   StoreConnection(
       Supplier<ObjectStore> factory,
       Consumer<ObjectStore> releaser,
+      Runnable providerCloser,
       Scheduler scheduler,
       Duration timeout) {
     this.factory = factory;
     this.releaser = releaser;
+    this.providerCloser = providerCloser;
     this.scheduler = scheduler;
     this.timeout = timeout;
   }
@@ -61,5 +64,6 @@ final class StoreConnection implements Supplier<ObjectStore>, AutoCloseable {
     if (opened != null) {
       releaser.accept(opened);
     }
+    providerCloser.run();
   }
 }

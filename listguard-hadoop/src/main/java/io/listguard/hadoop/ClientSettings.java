@@ -7,7 +7,6 @@ import io.listguard.client.ClientBuilder;
 import io.listguard.client.ListGuardClient;
 import io.listguard.objectstore.s3.CredentialsProviders;
 import io.listguard.objectstore.s3.S3Config;
-import io.listguard.objectstore.s3.StoreCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -31,7 +30,7 @@ record ClientSettings(
     Optional<Provider> provider) {
   /** A configured credentials provider. S3A's providers read their settings from fs.s3a keys. */
   record Provider(
-      String name, Map<String, String> s3aSettings, Supplier<StoreCredentials> instance) {
+      String name, Map<String, String> s3aSettings, Supplier<CredentialsProviders.Loaded> loader) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Provider that
@@ -71,13 +70,14 @@ record ClientSettings(
                     new Provider(
                         name,
                         configuration.getPropsWithPrefix("fs.s3a."),
-                        CredentialsProviders.load(
-                            name, URI.create("s3a://" + bucket), configuration))));
+                        () ->
+                            CredentialsProviders.load(
+                                name, URI.create("s3a://" + bucket), configuration))));
   }
 
   ListGuardClient createClient() {
     ClientBuilder builder = ListGuardClient.builder().environment(variables);
-    provider.map(Provider::instance).ifPresent(builder::storeCredentials);
+    provider.ifPresent(configured -> builder.storeCredentials(configured.loader().get()));
     return builder.timeout(timeout).storeTimeout(storeTimeout).partSize(partSize).build();
   }
 

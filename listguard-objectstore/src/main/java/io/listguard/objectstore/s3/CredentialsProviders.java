@@ -1,5 +1,9 @@
 package io.listguard.objectstore.s3;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.lang.reflect.Constructor;
@@ -16,8 +20,38 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
  * in the shaded jar an application's provider implements another copy of the SDK's interfaces.
  */
 public final class CredentialsProviders {
+  private static final Logger LOG = LoggerFactory.getLogger(CredentialsProviders.class);
+
   /** The name of the SDK's default chain. */
   public static final String DEFAULT_CHAIN = "default";
+
+  /** A provider that {@link #load} has created. The store or client that gets it closes it. */
+  public static final class Loaded implements Supplier<StoreCredentials>, AutoCloseable {
+    private final Object provider;
+    private final Supplier<StoreCredentials> adapter;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Loaded(Object provider) {
+      this.provider = provider;
+      adapter = adapt(provider);
+    }
+
+    @Override
+    public StoreCredentials get() {
+      return adapter.get();
+    }
+
+    @Override
+    public void close() {
+      if (!closed.getAndSet(true) && provider instanceof AutoCloseable closeable) {
+        try {
+          closeable.close();
+        } catch (Exception e) {
+          LOG.warn("Cannot close the credentials provider {}", provider.getClass().getName(), e);
+        }
+      }
+    }
+  }
 
   private CredentialsProviders() {}
 
@@ -26,12 +60,12 @@ public final class CredentialsProviders {
    * by a public constructor that takes {@code arguments} or their last ones, or by {@code
    * create()}.
    */
-  public static Supplier<StoreCredentials> load(String name, Object... arguments) {
+  public static Loaded load(String name, Object... arguments) {
     if (name.equals(DEFAULT_CHAIN)) {
-      return adapt(DefaultCredentialsProvider.builder().build());
+      return new Loaded(DefaultCredentialsProvider.builder().build());
     }
     try {
-      return adapt(createInstance(loadClass(name), List.of(arguments)));
+      return new Loaded(createInstance(loadClass(name), List.of(arguments)));
     } catch (ReflectiveOperationException | LinkageError e) {
       throw new IllegalArgumentException(
           "Cannot create the credentials provider '" + name + "': " + getCause(e), e);

@@ -50,6 +50,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final S3Config config;
   private final RequestSigner.Key fixedKey;
   private final @Nullable CredentialsCache credentials;
+  private final Runnable providerCloser;
   private final RequestSigner signer;
   private final HttpConnectionPool connections;
   private final DeleteBatcher deleteBatcher;
@@ -92,6 +93,8 @@ public final class S3ObjectStore implements ObjectStore {
     this.config = config;
     fixedKey = new RequestSigner.Key(config.credentials());
     credentials = provider == null ? null : new CredentialsCache(provider, Ticker.systemTicker());
+    providerCloser =
+        provider instanceof CredentialsProviders.Loaded loaded ? loaded::close : () -> {};
     signer = new RequestSigner(config);
     deleteBatcher = new DeleteBatcher(config.idleTimeout(), Ticker.systemTicker());
     connections = new HttpConnectionPool(config, eventLoops);
@@ -546,5 +549,6 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     connections.close();
+    providerCloser.run();
   }
 }
