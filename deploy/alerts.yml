@@ -25,6 +25,9 @@ groups:
         expr: rate(listguard_request_failures_total{code="OVERLOADED"}[5m]) > 10
         for: 5m
         labels: {severity: warning}
+      - alert: ListGuardCertificateExpires
+        expr: listguard_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
       - alert: ListGuardDiskLow
         expr: disk_free_bytes{job="listguard"} / disk_total_bytes < 0.2
         for: 5m

@@ -1,5 +1,8 @@
 package io.listguard.common;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.base.Strings;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
   /** Has the default of every setting. */
   public static final Settings DEFAULTS = of("settings", Map.of());
+
+  private static final Pattern ASSIGNMENT = Pattern.compile("\\s*([\\w.-]+)\\s*[=:\\s](.*)");
 
   private final String source;
   private final Path baseDirectory;
@@ -76,6 +81,10 @@ public final class Settings {
             "line " + (index + 1),
             "a comment needs its own line; in a value, write \\# for a # after a space");
       }
+      Matcher assignment = ASSIGNMENT.matcher(lines.get(index));
+      if (assignment.matches()) {
+        checkValueSyntax(source, assignment.group(1), assignment.group(2).strip());
+      }
     }
     Map<String, String> values = new TreeMap<>();
     new Properties() {
@@ -89,6 +98,20 @@ public final class Settings {
       }
     }.load(new StringReader(text));
     return values;
+  }
+
+  /** The messages omit {@code text}, which may be a secret. */
+  private static void checkValueSyntax(String source, String key, String text) {
+    if (text.matches("([\"']).*\\1")) {
+      throw new SettingsException(
+          source,
+          key,
+          "quotes would be part of the value; remove them, or put \\ before the first");
+    }
+    if (text.matches(".*\\s;.*")) {
+      throw new SettingsException(
+          source, key, "; starts no comment; in a value, write \\; for a ; after a space");
+    }
   }
 
   /** Throws a {@link SettingsException} for an unknown key or a missing or malformed value. */
@@ -174,7 +197,7 @@ public final class Settings {
         .lines()
         .filter(line -> !line.startsWith("#"))
         // Properties.store escapes every colon, which only keys need. URLs read better without.
-        .map(line -> line.replace("\\:", ":") + "\n")
+        .map(line -> line.replace("\\:", ":").replace(" ;", " \\;") + "\n")
         .sorted()
         .collect(Collectors.joining());
   }

@@ -25,7 +25,10 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
   public static final ValueType<String> STRING = new ValueType<>("a string", text -> text);
 
   public static final ValueType<Path> PATH =
-      STRING.filter("a file path", text -> !text.isEmpty()).map(Path::of);
+      STRING
+          .filter(
+              "a file path without a leading ~", text -> !text.isEmpty() && !text.startsWith("~"))
+          .map(Path::of);
 
   public static final ValueType<Boolean> BOOLEAN =
       STRING.filter("true or false", text -> text.matches("(?i)true|false")).map(Boolean::valueOf);

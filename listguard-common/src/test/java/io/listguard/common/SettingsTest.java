@@ -1,5 +1,7 @@
 package io.listguard.common;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,5 +101,21 @@ class SettingsTest {
     properties.load(new StringReader(Settings.DEFAULTS.with(NAME, value).toPropertiesText()));
 
     assertThat(properties.getProperty("name")).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"secret\"", "'secret' ", "secret ; a comment"})
+  void rejectsShellAndIniSyntax(String value) {
+    assertThatThrownBy(() -> loadText("name = " + value))
+        .hasMessageContaining(": name: ")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void acceptsEscapedQuotesAndSemicolonsButNoHomeDirectory() throws IOException {
+    assertThat(loadText("name=\\\"a;b \\;c\"").get(NAME)).isEqualTo("\"a;b ;c\"");
+    assertThat(loadText(Settings.DEFAULTS.with(NAME, "a ;b").toPropertiesText()).get(NAME))
+        .isEqualTo("a ;b");
+    assertThatThrownBy(() -> ValueType.PATH.parse("~/audit")).hasMessageContaining("leading ~");
   }
 }

@@ -1,5 +1,7 @@
 package io.listguard.hadoop;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,11 +15,22 @@ import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
 
 public class CredentialsProviderIT {
+  private static final AtomicInteger OPEN_PROVIDER_COUNT = new AtomicInteger();
+
   /** Has the methods of the SDK's credentials without its types, as another copy of the SDK has. */
   public record Keys(String accessKeyId, String secretAccessKey) {}
 
   /** Has the constructor of S3A's providers. */
-  public record Provider(URI uri, Configuration configuration) {
+  public record Provider(URI uri, Configuration configuration) implements AutoCloseable {
+    public Provider {
+      OPEN_PROVIDER_COUNT.incrementAndGet();
+    }
+
+    @Override
+    public void close() {
+      OPEN_PROVIDER_COUNT.decrementAndGet();
+    }
+
     public Keys resolveCredentials() {
       return new Keys(configuration.get("test.access-key"), configuration.get("test.secret-key"));
     }
@@ -41,5 +54,7 @@ public class CredentialsProviderIT {
         assertThat(input.read()).isEqualTo(7);
       }
     }
+    FileSystem.newInstance(SharedCluster.getUri(), configuration).close();
+    assertThat(OPEN_PROVIDER_COUNT).hasValue(0);
   }
 }

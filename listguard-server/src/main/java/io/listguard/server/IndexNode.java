@@ -1,5 +1,7 @@
 package io.listguard.server;
 
+import io.listguard.server.admin.CertificateExpiry;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Sets;
@@ -219,6 +221,7 @@ public final class IndexNode {
             services.getReconciler(),
             hotDirectories,
             lagProbe,
+            CertificateExpiry.readEarliest(settings),
             metrics);
     var status =
         new StatusCollector(

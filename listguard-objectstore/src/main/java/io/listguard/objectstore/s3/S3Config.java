@@ -43,7 +43,12 @@ public record S3Config(
   }
 
   public static final Setting<URI> ENDPOINT =
-      Setting.required("store.endpoint", ValueType.HTTP_URL, "The object store's S3 endpoint.");
+      Setting.required(
+          "store.endpoint",
+          ValueType.HTTP_URL.filter(
+              "an http or https URL without a path",
+              url -> url.getRawPath().matches("/?") && url.getRawQuery() == null),
+          "The object store's S3 endpoint.");
   public static final Setting<String> BUCKET =
       Setting.required(
           "store.bucket",

@@ -231,4 +231,13 @@ class StoreVariationsTest {
             ObjectStoreException.class,
             failure -> assertThat(failure.getKind()).isEqualTo(expected));
   }
+
+  @Test
+  void endpointWithAPathIsRefused() {
+    assertThatThrownBy(
+            () -> server.createConfig(Map.of("store.endpoint", server.getEndpoint() + "/s3")))
+        .hasMessageContaining("store.endpoint");
+    assertThat(server.createConfig(Map.of("store.endpoint", server.getEndpoint() + "/")).endpoint())
+        .hasPath("/");
+  }
 }

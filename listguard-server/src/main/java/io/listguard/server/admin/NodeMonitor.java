@@ -1,5 +1,9 @@
 package io.listguard.server.admin;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
 import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
@@ -29,6 +33,7 @@ public final class NodeMonitor {
   private final Reconciler reconciler;
   private final HotDirectories hotDirectories;
   private final StoreLagProbe lagProbe;
+  private final Optional<CertificateExpiry> certificate;
   private final MeterRegistry metrics;
   private volatile IntSupplier connectionCount = () -> 0;
 
@@ -39,7 +44,9 @@ public final class NodeMonitor {
       Reconciler reconciler,
       HotDirectories hotDirectories,
       StoreLagProbe lagProbe,
+      Optional<CertificateExpiry> certificate,
       MeterRegistry metrics) {
+    this.certificate = certificate;
     this.clientAddress = clientAddress;
     this.replicas = replicas;
     this.transactions = transactions;
@@ -56,6 +63,12 @@ public final class NodeMonitor {
             "listguard.store.lag.observed.seconds",
             () -> lagProbe.getLongestLag().map(lag -> lag.toMillis() / 1e3).orElse(Double.NaN))
         .register(metrics);
+    certificate.ifPresent(
+        expiry ->
+            Gauge.builder(
+                    "listguard.certificate.remaining.seconds",
+                    () -> Duration.between(Instant.now(), expiry.end()).toSeconds())
+                .register(metrics));
     Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
     List.of(
             replicas.getStorageMetrics(),
@@ -81,6 +94,7 @@ public final class NodeMonitor {
             .addAllHotDirectories(hotDirectories.getReport());
     replicas.getStatus().forEach(replica -> addReplica(status, replica));
     status.addAllWarnings(replicas.listWarnings());
+    certificate.flatMap(expiry -> expiry.findWarning(Instant.now())).ifPresent(status::addWarnings);
     reconciler.fillStatus(status);
     lagProbe.getLongestLag().ifPresent(lag -> status.setObservedLagMillis(lag.toMillis()));
     return status.build();

@@ -784,18 +784,18 @@ class FallbackCopyTest {
         .isNotEmpty()
         .allSatisfy(
             key ->
-                assertThat(readStoredMetadata(key).headers())
+                assertThat(readStoredAttributes(key).headers())
                     .doesNotContainKey(ObjectMetadata.STORAGE_CLASS));
     ObjectMetadata shown = world.await(world.await(client.openAsync("/output")).readMetadata());
     assertThat(shown.headers()).containsAllEntriesOf(cold.headers());
     assertThat(shown.userMetadata()).isEmpty();
 
     assertConvergesTo(Map.of("output", "first", "staging/day/part", "second job"));
-    assertThat(readStoredMetadata("output").headers()).containsAllEntriesOf(cold.headers());
-    assertThat(readStoredMetadata("output").userMetadata()).containsOnlyKeys("listguard-claim");
+    assertThat(readStoredAttributes("output").headers()).containsAllEntriesOf(cold.headers());
+    assertThat(readStoredAttributes("output").userMetadata()).containsOnlyKeys("listguard-claim");
   }
 
-  private ObjectMetadata readStoredMetadata(String key) {
+  private ObjectMetadata readStoredAttributes(String key) {
     return bucket.awaitRequest(store -> store.headObject(key)).metadata();
   }
 }
