@@ -114,7 +114,7 @@ public final class NodeSettings {
           RpcLimits.DEFAULTS.maxConnections(),
           1,
           Integer.MAX_VALUE,
-          "Client connections to this node. At most half of its limit of open files are used.");
+          "Client connections to this node. A low limit of open files reduces it.");
   public static final Setting<Long> MAX_REQUEST_SIZE =
       Setting.ofSize("limits.request-size", "64MiB", "The size of one client request.");
   public static final Setting<Integer> MAX_IN_FLIGHT_HEAP_PERCENT =
