@@ -1,6 +1,6 @@
 # Paging until an empty page lists a renamed file twice
 
-ID: clients-b 6, open. Found by: an independent tester (a model).
+ID: clients-b 6, fixed in entry 820. Found by: an independent tester (a model).
 
 - **Symptom.** A loop sent its last key as `start-after` until a page was empty. A file that was renamed after the last nonempty page was listed under both names.
 - **Cause.** That page said `IsTruncated` false, so the next request is a new listing. Entry 321 records only where truncated pages end.

@@ -127,6 +127,16 @@ final class TokenCommand {
         description = "For gateway.token: allow reading all key pairs and acting for their users.")
     boolean gateway;
 
+    // Saves the gateway's page records and their refusals. Off because a client that pages by last
+    // key could then list a renamed file twice. Turn it on for clients that page by continuation
+    // token or NextMarker. See journal/820-page-ends-of-each-caller.md.
+    @Option(
+        names = "--bookmarks",
+        description =
+            "A gateway never refuses a start-after or marker of this token. Paging by last key can"
+                + " then list a renamed file twice or never.")
+    boolean bookmarks;
+
     @Option(
         names = "--config",
         paramLabel = "FILE",
@@ -142,7 +152,12 @@ final class TokenCommand {
     @Override
     void run(ListGuardClient client, Output output) throws IOException {
       String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-      var principal = Principal.newBuilder().setTokenId(id).setName(name).setGateway(gateway);
+      var principal =
+          Principal.newBuilder()
+              .setTokenId(id)
+              .setName(name)
+              .setGateway(gateway)
+              .setBookmarks(bookmarks);
       if (lifetime != null) {
         checkArgument(lifetime.toSeconds() > 0, "--expires-in must be at least 1s");
         principal.setExpiryEpochSecond(Instant.now().plus(lifetime).getEpochSecond() + 1);
@@ -188,7 +203,9 @@ final class TokenCommand {
       return List.of(
           token.getTokenId(),
           token.getName(),
-          rights + (token.getGateway() ? ", gateway" : ""),
+          rights
+              + (token.getGateway() ? ", gateway" : "")
+              + (token.getBookmarks() ? ", bookmarks" : ""),
           token.getExpiryEpochSecond() == 0
               ? "never"
               : Instant.ofEpochSecond(token.getExpiryEpochSecond()).toString());

@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.PageEnd;
+import io.listguard.protocol.wire.PageEndUpdate;
 import io.listguard.protocol.wire.Request;
 import java.time.Instant;
 import java.util.Base64;
@@ -76,41 +77,39 @@ public final class GatewayClient {
         .thenApply(GatewayResponse::getCheckedTimestamp);
   }
 
-  /**
-   * Records that a page of the listing with {@code continuationToken} ended at {@code lastKey}.
-   * {@code listedKeyRenamed} is the result of that listing's {@link #checkPageEnd}, or false.
-   */
-  public CompletableFuture<Void> recordPageEnd(
-      String prefix, String lastKey, String continuationToken, boolean listedKeyRenamed) {
-    ListContinuation token = parseToken(continuationToken);
-    var end =
-        PageEnd.newBuilder()
-            .setPrefix(prefix)
-            .setLastKey(lastKey)
-            .setListedKeyRenamed(listedKeyRenamed)
-            .setSnapshotTimestamp(token.getTimestamp());
-    return sendRequest(GatewayRequest.newBuilder().setRecordPageEnd(end)).thenRun(() -> {});
+  /** Changes the page ends that {@link #checkPageEnd} protects for this client's S3 user. */
+  public CompletableFuture<Void> updatePageEnds(PageEndUpdate update) {
+    return sendRequest(GatewayRequest.newBuilder().setUpdatePageEnds(update)).thenRun(() -> {});
   }
 
   /**
-   * Fails with {@code SNAPSHOT_EXPIRED} if a rename has crossed a page end at {@code lastKey}.
-   * Returns whether a key of an earlier page has been renamed.
+   * Fails with {@code SNAPSHOT_EXPIRED} if a rename has crossed a page end at {@code end}. Returns
+   * whether a key of an earlier page has been renamed.
    */
-  public CompletableFuture<Boolean> checkPageEnd(String prefix, String lastKey) {
-    var end = PageEnd.newBuilder().setPrefix(prefix).setLastKey(lastKey);
+  public CompletableFuture<Boolean> checkPageEnd(PageEnd end) {
     return sendRequest(GatewayRequest.newBuilder().setCheckPageEnd(end))
         .thenApply(GatewayResponse::getListedKeyRenamed);
   }
 
-  /** Returns an equivalent token that also carries the result of {@link #checkPageEnd}. */
-  public static String withListedKeyRenamed(String continuationToken, boolean renamed) {
+  /** Returns an equivalent token that also carries the fields that {@link #parsePageEnd} reads. */
+  public static String withPageEnd(String continuationToken, PageEnd end) {
     ListContinuation token =
-        parseToken(continuationToken).toBuilder().setListedKeyRenamed(renamed).build();
+        parseToken(continuationToken).toBuilder()
+            .setListedKeyRenamed(end.getListedKeyRenamed())
+            .setListingId(end.getListingId())
+            .build();
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
   }
 
-  public static boolean isListedKeyRenamed(String continuationToken) {
-    return parseToken(continuationToken).getListedKeyRenamed();
+  /**
+   * Returns the end, without its prefix and key, of the page that had {@code continuationToken}.
+   */
+  public static PageEnd.Builder parsePageEnd(String continuationToken) {
+    ListContinuation token = parseToken(continuationToken);
+    return PageEnd.newBuilder()
+        .setSnapshotTimestamp(token.getTimestamp())
+        .setListedKeyRenamed(token.getListedKeyRenamed())
+        .setListingId(token.getListingId());
   }
 
   private static ListContinuation parseToken(String continuationToken) {

@@ -1,5 +1,7 @@
 package io.listguard.gateway;
 
+import com.google.common.cache.Cache;
+import com.google.common.hash.HashCode;
 import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
@@ -77,6 +79,7 @@ final class GatewayBucket implements S3Backend {
   private final BufferBudget budget;
   private final UserAccess access;
   private final ListingPrefetcher prefetcher;
+  private final Cache<HashCode, Long> completeEnds;
   private final StallMonitor stalls;
   private final @Nullable RequestGuard requestGuard;
 
@@ -95,6 +98,7 @@ final class GatewayBucket implements S3Backend {
     this.scheduler = scheduler;
     this.budget = budget;
     this.prefetcher = new ListingPrefetcher();
+    this.completeEnds = UserListings.createCache();
     this.access = UserAccess.SHARED;
     this.stalls = new StallMonitor(scheduler, client.getGatewayClient());
     this.requestGuard = null;
@@ -119,6 +123,7 @@ final class GatewayBucket implements S3Backend {
     scheduler = origin.scheduler;
     budget = origin.budget;
     prefetcher = origin.prefetcher;
+    completeEnds = origin.completeEnds;
   }
 
   void startStallMonitor() {
@@ -367,7 +372,7 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<ListPage> listObjects(ListRequest request) {
     return prefetcher.listPage(
-        access.user().getTokenId(), request, next -> ObjectListings.listPage(client, next));
+        access.user().getTokenId(), request, new UserListings(client, access.user(), completeEnds));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.listguard.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Utf8;
@@ -17,6 +18,7 @@ import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.PageEnd;
 import io.listguard.s3api.CommonPrefixes;
 import io.listguard.s3api.S3Exception;
 import java.time.Instant;
@@ -26,6 +28,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +40,20 @@ import org.jspecify.annotations.Nullable;
  * is that token and the last item, because a page can end inside a page of the index.
  */
 final class ObjectListings {
-  private static final ListPage EMPTY = new ListPage(List.of(), List.of(), null);
+  /**
+   * A page that must not be returned before its {@code end} is recorded.
+   *
+   * @param end is null if the listing has had no item
+   * @param previousEnd that of the page whose token the request had
+   */
+  record Page(ListPage items, @Nullable PageEnd end, @Nullable PageEnd previousEnd) {}
+
+  private static final Page EMPTY = new Page(new ListPage(List.of(), List.of(), null), null, null);
 
   private final ListGuardClient client;
   private final ListRequest request;
   private final String directoryKey;
-  private final @Nullable String requestIndexToken;
+  private final @Nullable PageEnd previousEnd;
   private final List<ObjectSummary> objects = new ArrayList<>();
   private final List<String> commonPrefixes = new ArrayList<>();
   private @Nullable String indexToken;
@@ -50,8 +61,7 @@ final class ObjectListings {
   private int pageSize;
   private boolean truncated;
 
-  /** The result of {@link GatewayClient#checkPageEnd}, which the token passes on. */
-  private boolean listedKeyRenamed;
+  private long snapshotTimestamp;
 
   private ObjectListings(ListGuardClient client, ListRequest request) {
     this.client = client;
@@ -66,42 +76,45 @@ final class ObjectListings {
         lastItem = directoryKey + new String(Base64.getUrlDecoder().decode(fields[1]), UTF_8);
       }
     }
-    requestIndexToken = indexToken;
+    previousEnd =
+        indexToken == null
+            ? null
+            : GatewayClient.parsePageEnd(indexToken)
+                .setPrefix(request.prefix())
+                .setLastKey(lastItem)
+                .build();
   }
 
-  static CompletableFuture<ListPage> listPage(ListGuardClient client, ListRequest request) {
+  /** With {@code bookmarks}, the request's start is not checked against earlier pages. */
+  static CompletableFuture<Page> listPage(
+      ListGuardClient client, ListRequest request, boolean bookmarks) {
     var listing = new ObjectListings(client, request);
     return listing.canMatch()
         ? Futures.repeatWhile(listing::readIndexPage)
-            .thenCompose(unused -> listing.guardPageEnds())
-            .thenApply(unused -> listing.buildPage())
-        : CompletableFuture.completedFuture(EMPTY);
+            .thenCompose(unused -> bookmarks ? completedFuture(false) : listing.checkStart())
+            .thenApply(listing::buildPage)
+        : completedFuture(EMPTY);
   }
 
   /**
    * A caller may continue from a page's last key. The check follows the read, so it covers its
-   * snapshot.
+   * snapshot. Returns whether a key of an earlier page has been renamed.
    */
-  private CompletableFuture<Void> guardPageEnds() {
-    GatewayClient index = client.getGatewayClient();
-    CompletableFuture<Boolean> checked =
-        request.continuationToken() == null && !request.startAfter().isEmpty()
-            ? index.checkPageEnd(
-                request.prefix(),
-                Objects.requireNonNullElse(
-                    CommonPrefixes.find(request, request.startAfter()), request.startAfter()))
-            : CompletableFuture.completedFuture(
-                truncated
-                    && requestIndexToken != null
-                    && GatewayClient.isListedKeyRenamed(requestIndexToken));
-    return checked.thenCompose(
-        renamed -> {
-          listedKeyRenamed = renamed;
-          return truncated
-              ? index.recordPageEnd(
-                  request.prefix(), lastItem, Objects.requireNonNull(indexToken), renamed)
-              : CompletableFuture.completedFuture(null);
-        });
+  private CompletableFuture<Boolean> checkStart() {
+    if (previousEnd != null || request.startAfter().isEmpty()) {
+      return completedFuture(previousEnd != null && previousEnd.getListedKeyRenamed());
+    }
+    String lastKey =
+        Objects.requireNonNullElse(
+            CommonPrefixes.find(request, request.startAfter()), request.startAfter());
+    return client
+        .getGatewayClient()
+        .checkPageEnd(
+            PageEnd.newBuilder()
+                .setPrefix(request.prefix())
+                .setLastKey(lastKey)
+                .setNextPageEmpty(getItemCount() == 0)
+                .build());
   }
 
   private String getNamePrefix() {
@@ -167,6 +180,7 @@ final class ObjectListings {
   }
 
   private boolean addPage(Listing page, boolean grouping) {
+    snapshotTimestamp = page.getTimestamp();
     for (ListingEntry entry : page) {
       if (!addEntry(entry)) {
         truncated = true;
@@ -216,16 +230,30 @@ final class ObjectListings {
     return true;
   }
 
-  private ListPage buildPage() {
-    if (!truncated) {
-      return new ListPage(objects, commonPrefixes, null);
+  private Page buildPage(boolean listedKeyRenamed) {
+    var end =
+        PageEnd.newBuilder()
+            .setPrefix(request.prefix())
+            .setLastKey(lastItem)
+            .setSnapshotTimestamp(snapshotTimestamp)
+            .setListedKeyRenamed(listedKeyRenamed)
+            .setComplete(!truncated);
+    if (truncated) {
+      end.setListingId(
+          previousEnd == null
+              ? ThreadLocalRandom.current().nextLong()
+              : previousEnd.getListingId());
     }
+    return new Page(
+        new ListPage(objects, commonPrefixes, truncated ? formatToken(end.build()) : null),
+        lastItem.isEmpty() ? null : end.build(),
+        previousEnd);
+  }
+
+  private String formatToken(PageEnd end) {
     byte[] position = lastItem.substring(directoryKey.length()).getBytes(UTF_8);
-    return new ListPage(
-        objects,
-        commonPrefixes,
-        GatewayClient.withListedKeyRenamed(Objects.requireNonNull(indexToken), listedKeyRenamed)
-            + "."
-            + Base64.getUrlEncoder().withoutPadding().encodeToString(position));
+    return GatewayClient.withPageEnd(Objects.requireNonNull(indexToken), end)
+        + "."
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(position);
   }
 }

@@ -67,7 +67,9 @@ class IndexFailureTest {
         };
     assertFailure(
         ObjectListings.listPage(
-            client, ListRequest.ofPrefix("a/").withContinuationToken("AAAAAAAAAAAAAAAA.")),
+            client,
+            ListRequest.ofPrefix("a/").withContinuationToken("GAE."),
+            /* bookmarks= */ false),
         S3Exception.Code.INVALID_REQUEST);
   }
 

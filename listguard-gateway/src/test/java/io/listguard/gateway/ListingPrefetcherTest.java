@@ -2,16 +2,23 @@ package io.listguard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.listguard.gateway.ObjectListings.Page;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
+import io.listguard.protocol.wire.PageEnd;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ListingPrefetcherTest {
+  private static final int PAGE_COUNT = 100;
+
   private final ListingPrefetcher prefetcher = new ListingPrefetcher();
   private final List<String> reads = new ArrayList<>();
+  private final List<String> addedEnds = new ArrayList<>();
+  private final List<String> removedEnds = new ArrayList<>();
+  private int updateCount;
   private int failingPageIndex = -1;
 
   @Test
@@ -20,7 +27,18 @@ class ListingPrefetcherTest {
     assertThat(reads).containsExactly("a0");
     assertThat(listPage("a", 1)).isEqualTo("a1");
     assertThat(listPage("a", 2)).isEqualTo("a2");
-    assertThat(reads).containsExactly("a0", "a1", "a2", "a3");
+    assertThat(reads).containsExactly("a0", "a1", "a2", "a3", "a4", "a5", "a6", "a7");
+  }
+
+  @Test
+  void recordsEachEndInTimeWithOneWriteForFourPages() {
+    for (int index = 0; index < PAGE_COUNT; index++) {
+      assertThat(removedEnds).as("before page %d", index).doesNotContain("a" + (index - 1));
+      assertThat(listPage("a", index)).isEqualTo("a" + index).isIn(addedEnds);
+    }
+    assertThat(addedEnds).isEqualTo(reads).hasSize(PAGE_COUNT);
+    assertThat(removedEnds).isEqualTo(reads.subList(0, PAGE_COUNT - 1));
+    assertThat(updateCount).isEqualTo(28);
   }
 
   @Test
@@ -42,19 +60,40 @@ class ListingPrefetcherTest {
         ListRequest.ofDirectory("d/")
             .withContinuationToken(pageIndex == 0 ? null : Integer.toString(pageIndex));
     return prefetcher
-        .listPage(userId, request, sent -> readPage(userId, sent))
+        .listPage(userId, request, createSource(userId))
         .join()
         .commonPrefixes()
         .get(0);
   }
 
-  private CompletableFuture<ListPage> readPage(String userId, ListRequest request) {
-    int index =
-        request.continuationToken() == null ? 0 : Integer.parseInt(request.continuationToken());
-    reads.add(userId + index);
-    return index == failingPageIndex
-        ? CompletableFuture.failedFuture(new IllegalStateException("injected failure"))
-        : CompletableFuture.completedFuture(
-            new ListPage(List.of(), List.of(userId + index), Integer.toString(index + 1)));
+  private ListingPrefetcher.PageSource createSource(String userId) {
+    return new ListingPrefetcher.PageSource() {
+      @Override
+      public CompletableFuture<Page> readPage(ListRequest request) {
+        int index =
+            request.continuationToken() == null ? 0 : Integer.parseInt(request.continuationToken());
+        reads.add(userId + index);
+        String token = index + 1 == PAGE_COUNT ? null : Integer.toString(index + 1);
+        return index == failingPageIndex
+            ? CompletableFuture.failedFuture(new IllegalStateException("injected failure"))
+            : CompletableFuture.completedFuture(
+                new Page(
+                    new ListPage(List.of(), List.of(userId + index), token),
+                    createEnd(index),
+                    index == 0 ? null : createEnd(index - 1)));
+      }
+
+      private PageEnd createEnd(int index) {
+        return PageEnd.newBuilder().setLastKey(userId + index).build();
+      }
+
+      @Override
+      public CompletableFuture<Void> updateEnds(List<PageEnd> added, List<PageEnd> continued) {
+        updateCount++;
+        added.forEach(end -> addedEnds.add(end.getLastKey()));
+        continued.forEach(end -> removedEnds.add(end.getLastKey()));
+        return CompletableFuture.completedFuture(null);
+      }
+    };
   }
 }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.Bucket;
@@ -645,20 +646,45 @@ class GatewayRequestsIT {
     listAfter.accept("b/2");
   }
 
-  @Test
-  @KnownIssue(id = "clients-b 6", failure = "keys after the complete page")
-  void loopUntilAnEmptyPageListsARenamedFileOnce() {
-    putText("complete/a", "");
-    assertThat(listKeys("complete/")).containsExactly("complete/a");
-    renameKey("complete/a", "complete/b");
-    try {
-      var page =
-          s3.listObjectsV2(
-              list -> list.bucket(bucket).prefix("complete/").startAfter("complete/a"));
-      assertThat(page.contents()).as("keys after the complete page").isEmpty();
-    } catch (S3Exception e) {
-      assertThat(e.awsErrorDetails().errorCode()).isEqualTo("InvalidRequest");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void loopUntilAnEmptyPageListsARenamedFileOnce(int earlierListingCount) {
+    String prefix = "complete-" + earlierListingCount + "/";
+    putText(prefix + "a", "");
+    for (int i = 0; i < earlierListingCount; i++) {
+      assertThat(listKeys(prefix)).containsExactly(prefix + "a");
     }
+    renameKey(prefix + "a", prefix + "b");
+    assertError("InvalidRequest", () -> listKeysAfter(prefix, "a"));
+
+    assertThat(listKeys(prefix)).containsExactly(prefix + "b");
+    assertThat(listKeysAfter(prefix, "b")).isEmpty();
+    putText(prefix + "c", "");
+    assertThat(listKeysAfter(prefix, "b")).containsExactly(prefix + "c");
+  }
+
+  @Test
+  void startAfterIsServedAtPageEndsWhoseTokensWereUsed() {
+    List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k");
+    names.forEach(name -> putText("continued/" + name, ""));
+    var pages =
+        s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix("continued/").maxKeys(1));
+    assertThat(pages.contents().stream().count()).isEqualTo(names.size());
+    renameKey("continued/a", "continued/z");
+
+    for (String name : names.subList(0, names.size() - 1)) {
+      assertThat(listKeysAfter("continued/", name)).endsWith("continued/z");
+    }
+    assertError("InvalidRequest", () -> listKeysAfter("continued/", "k"));
+  }
+
+  private static List<String> listKeysAfter(String prefix, String name) {
+    return s3
+        .listObjectsV2(list -> list.bucket(bucket).prefix(prefix).startAfter(prefix + name))
+        .contents()
+        .stream()
+        .map(S3Object::key)
+        .toList();
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,6 +106,30 @@ class GatewayUsersIT {
           .isInstanceOfSatisfying(
               S3Exception.class,
               e -> assertThat(e.awsErrorDetails().errorCode()).isEqualTo(expectedCode));
+    }
+  }
+
+  @Test
+  void pageEndRefusesOnlyItsOwnTokenUnlessThatUsesBookmarks() throws IOException {
+    List.of("paged/a", "paged/b").forEach(key -> putObject(fixture.gateway(), key));
+    try (S3Client pager = createUser(describeUser(70, Right.RIGHT_READ, "/paged"));
+        S3Client other = createUser(describeUser(71, Right.RIGHT_READ, "/paged"));
+        S3Client bookmarks =
+            createUser(describeUser(72, Right.RIGHT_READ, "/paged").setBookmarks(true))) {
+      for (S3Client client : List.of(pager, bookmarks)) {
+        client.listObjectsV2(list -> list.bucket(bucket).prefix("paged/").maxKeys(1));
+      }
+      fixture
+          .gateway()
+          .renameObject(rename -> rename.bucket(bucket).renameSource("paged/a").key("paged/c"));
+      Function<S3Client, Integer> countLaterKeys =
+          client ->
+              client
+                  .listObjectsV2(list -> list.bucket(bucket).prefix("paged/").startAfter("paged/a"))
+                  .keyCount();
+
+      assertRefused("InvalidRequest", () -> assertThat(countLaterKeys.apply(pager)).isZero());
+      assertThat(List.of(other, bookmarks, fixture.gateway())).map(countLaterKeys).containsOnly(2);
     }
   }
 

@@ -226,7 +226,8 @@ public final class IndexServices implements AutoCloseable {
               Response.Builder::setOverlay);
       case GATEWAY ->
           toReply(
-              gateways.handleRequest(request.getGateway(), principal.getTokenId()),
+              gateways.handleRequest(
+                  request.getGateway(), principal.getTokenId(), request.getS3Client().getTokenId()),
               Response.Builder::setGateway);
       default ->
           throw new RequestException(

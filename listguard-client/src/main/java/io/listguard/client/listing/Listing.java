@@ -19,8 +19,11 @@ public final class Listing implements Iterable<ListingEntry> {
   final List<ListingBlock> blocks;
   private final boolean file;
   private final @Nullable String continuationToken;
+  private final long timestamp;
 
-  Listing(List<ListingBlock> blocks, boolean file, @Nullable String continuationToken) {
+  Listing(
+      List<ListingBlock> blocks, boolean file, @Nullable String continuationToken, long timestamp) {
+    this.timestamp = timestamp;
     this.blocks = blocks;
     this.file = file;
     this.continuationToken = continuationToken;
@@ -34,6 +37,11 @@ public final class Listing implements Iterable<ListingEntry> {
   /** Returns a URL-safe token for the next page of this snapshot, or null if there is none. */
   public @Nullable String getContinuationToken() {
     return continuationToken;
+  }
+
+  /** Returns the index's timestamp of a page with {@link ListOptions#markers}, and otherwise 0. */
+  public long getTimestamp() {
+    return timestamp;
   }
 
   public long getEntryCount() {

@@ -144,7 +144,7 @@ public final class ListingClient {
                       .thenApply(pages::add);
             })
         .thenApply(unused -> pages.stream().flatMap(page -> page.blocks.stream()).toList())
-        .thenApply(blocks -> new Listing(blocks, /* file= */ false, null));
+        .thenApply(blocks -> new Listing(blocks, /* file= */ false, null, /* timestamp= */ 0));
   }
 
   private CompletableFuture<Listing> readPage(CacheKey key, @Nullable String token) {
@@ -167,7 +167,10 @@ public final class ListingClient {
                 pageCache.put(key, page);
               }
               return new Listing(
-                  page.blocks(), response.getFile(), encodeToken(response.getContinuationToken()));
+                  page.blocks(),
+                  response.getFile(),
+                  encodeToken(response.getContinuationToken()),
+                  response.getTimestamp());
             });
   }
 

@@ -273,6 +273,9 @@ public final class ListingService {
   private CompletableFuture<RpcMessage<ListResponse>> buildReply(
       NamespacePath path, ListRequest request, ListContinuation token, Page page) {
     var response = ListResponse.newBuilder().setFile(page.file());
+    if (request.getMarkers()) {
+      response.setTimestamp(page.timestamp());
+    }
     CompletableFuture<ListResponse.Builder> prepared =
         page.truncated()
             ? tokens

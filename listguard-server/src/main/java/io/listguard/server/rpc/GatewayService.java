@@ -4,6 +4,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.GatewayRequest;
 import io.listguard.protocol.wire.GatewayResponse;
+import io.listguard.protocol.wire.PageEndUpdate;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.namespace.GuardChecker;
 import io.listguard.server.namespace.PageEnds;
@@ -13,8 +14,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers a {@link GatewayRequest}. */
 public record GatewayService(Index index, LeaseService leases) {
+  /** {@code s3TokenId} is empty for the shared key pair. */
   public CompletableFuture<GatewayResponse> handleRequest(
-      GatewayRequest request, String principal) {
+      GatewayRequest request, String principal, String s3TokenId) {
+    var pageEnds = new PageEnds(index, s3TokenId);
     var response = GatewayResponse.newBuilder();
     CompletableFuture<?> handled =
         switch (request.getBodyCase()) {
@@ -29,9 +32,12 @@ public record GatewayService(Index index, LeaseService leases) {
           case CHECK_GUARD ->
               GuardChecker.checkGuard(index, request.getCheckGuard())
                   .thenAccept(response::setCheckedTimestamp);
-          case RECORD_PAGE_END -> new PageEnds(index).recordEnd(request.getRecordPageEnd());
+          case RECORD_PAGE_END ->
+              pageEnds.updateEnds(
+                  PageEndUpdate.newBuilder().addAdded(request.getRecordPageEnd()).build());
+          case UPDATE_PAGE_ENDS -> pageEnds.updateEnds(request.getUpdatePageEnds());
           case CHECK_PAGE_END ->
-              new PageEnds(index)
+              pageEnds
                   .checkEnd(request.getCheckPageEnd())
                   .thenAccept(response::setListedKeyRenamed);
           case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());

@@ -96,7 +96,9 @@ public final class Rights {
     return switch (request.getBodyCase()) {
       case LOOKUP, LIST, WATCH_PATH -> Right.RIGHT_READ;
       case GATEWAY ->
-          request.getGateway().hasRecordPageEnd() || request.getGateway().hasCheckPageEnd()
+          request.getGateway().hasUpdatePageEnds()
+                  || request.getGateway().hasRecordPageEnd()
+                  || request.getGateway().hasCheckPageEnd()
               ? Right.RIGHT_READ
               : Right.RIGHT_WRITE;
       case RESOLVE, MUTATION -> Right.RIGHT_WRITE;
@@ -175,6 +177,11 @@ public final class Rights {
       case RECORD_CHANGE -> Stream.of(request.getRecordChange().getPath());
       case CHECK_GUARD -> getPaths(request.getCheckGuard());
       case RECORD_PAGE_END -> Stream.of(getListedPath(request.getRecordPageEnd()));
+      case UPDATE_PAGE_ENDS ->
+          Stream.concat(
+                  request.getUpdatePageEnds().getAddedList().stream(),
+                  request.getUpdatePageEnds().getContinuedList().stream())
+              .map(Rights::getListedPath);
       case CHECK_PAGE_END -> Stream.of(getListedPath(request.getCheckPageEnd()));
       default -> Stream.empty();
     };

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.PageEndLimits;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateDirectory;
 import io.listguard.protocol.wire.CreateFile;
@@ -18,6 +19,7 @@ import io.listguard.protocol.wire.MutationBatch;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.PageEnd;
+import io.listguard.protocol.wire.PageEndUpdate;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.RenameRows.Role;
@@ -41,6 +43,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
 
   private final SimulatedCluster<Services> cluster = LargeBatchTest.createPassiveCluster(world);
   private final Index index = cluster.getNode(0).services().namespace().getIndex();
+  private final PageEnds ends = new PageEnds(index, "token");
   private final MutationGuard.Builder guard = MutationGuard.newBuilder().setWrittenPath(FILE);
 
   MutationGuardTest() {
@@ -207,13 +210,12 @@ class MutationGuardTest extends NamespaceFixture<Services> {
 
   @Test
   void renameAcrossAnOldPageEndIsDetected() {
-    var ends = new PageEnds(index);
     var end =
         PageEnd.newBuilder()
             .setLastKey("a/b/file")
             .setSnapshotTimestamp(guard.getUnchangedSince())
             .build();
-    world.await(ends.recordEnd(end));
+    addPageEnd(end);
     renamePath("/a", "/output");
     assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> world.await(ends.checkEnd(end)));
     world.runFor(Duration.ofMinutes(3));
@@ -237,12 +239,70 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
+  void pageEndConcernsOnlyItsToken() {
+    PageEnd end = recordPageEnd("", "a/b/file");
+    renamePath("/a", "/output");
+
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(end));
+    assertThat(world.await(new PageEnds(index, "other").checkEnd(end))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void continuedPageKeepsTheEndOfAnotherListingWithTheSameSnapshot(int pauseMinutes) {
+    PageEnd byToken = recordPageEnd("", "a/b/file");
+    PageEnd byKey = byToken.toBuilder().setListingId(1).build();
+    addPageEnd(byKey);
+    continuePage(byToken);
+    renamePath("/a", "/output");
+    world.runFor(Duration.ofMinutes(pauseMinutes));
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(byKey));
+
+    continuePage(byKey);
+    checkPageEnd(byKey);
+  }
+
+  @Test
+  void completePageIsProtectedForHoursAfterItsLastReuse() {
+    commitFile(FILE, FileEntry.newBuilder());
+    PageEnd end = recordCompletePage("a/b/file");
+    world.runFor(PageEndLimits.REUSE_INTERVAL.plusMinutes(1));
+    renamePath(FILE, "/output");
+    world.runFor(Duration.ofMinutes(355));
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(end));
+    checkPageEnd(end.toBuilder().setNextPageEmpty(true).build());
+
+    world.runFor(Duration.ofMinutes(15));
+    checkPageEnd(end);
+  }
+
+  @Test
+  void renameOfAFileThatFollowedACompletePageCrossesNoPageEnd() {
+    PageEnd end = recordCompletePage("a/b/file");
+    commitFile("/later", FileEntry.newBuilder());
+    renamePath("/later", "/0");
+
+    assertThat(world.await(ends.checkEnd(end))).isFalse();
+  }
+
+  @Test
+  void listingThatStartsAgainPassesAnOldCompletePage() {
+    commitFile(FILE, FileEntry.newBuilder());
+    PageEnd end = recordCompletePage("a/b/file");
+    renamePath(FILE, "/output");
+    recordPageEnd("", "a/b/file");
+    assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(end));
+    world.runFor(Duration.ofMinutes(3));
+
+    checkPageEnd(recordPageEnd("", "a/b/file"));
+  }
+
+  @Test
   void pageEndThatNeedsAnUnboundedCheckIsRefused() {
     PageEnd deep = recordPageEnd("", "a/".repeat(1000));
     assertRefused(ErrorCode.SNAPSHOT_EXPIRED, () -> checkPageEnd(deep));
     PageEnd unissued = deep.toBuilder().setSnapshotTimestamp(Long.MIN_VALUE).build();
-    assertRefused(
-        ErrorCode.INVALID_ARGUMENT, () -> world.await(new PageEnds(index).recordEnd(unissued)));
+    assertRefused(ErrorCode.INVALID_ARGUMENT, () -> addPageEnd(unissued));
   }
 
   @Test
@@ -320,11 +380,10 @@ class MutationGuardTest extends NamespaceFixture<Services> {
           .setDestination(resolveTarget(i == 0 ? "/a/marker" : "/a/c/" + i));
     }
     renewGuard();
-    var ends = new PageEnds(index);
     var end = PageEnd.newBuilder().setSnapshotTimestamp(guard.getUnchangedSince());
     PageEnd unaffected = end.setPrefix("a/b/").setLastKey("a/b/file").build();
     PageEnd crossed = end.setPrefix("a/c/").setLastKey("a/c/last").build();
-    List.of(unaffected, crossed).forEach(pageEnd -> world.await(ends.recordEnd(pageEnd)));
+    List.of(unaffected, crossed).forEach(this::addPageEnd);
     applyMutation(MutationRequest.newBuilder().setBatch(batch));
 
     world.await(ends.checkEnd(unaffected));
@@ -388,12 +447,31 @@ class MutationGuardTest extends NamespaceFixture<Services> {
             .setLastKey(lastKey)
             .setSnapshotTimestamp(world.await(index.takeTimestamp()))
             .build();
-    world.await(new PageEnds(index).recordEnd(end));
+    addPageEnd(end);
     return end;
   }
 
+  private PageEnd recordCompletePage(String lastKey) {
+    PageEnd end =
+        PageEnd.newBuilder()
+            .setLastKey(lastKey)
+            .setComplete(true)
+            .setSnapshotTimestamp(world.await(index.takeTimestamp()))
+            .build();
+    addPageEnd(end);
+    return end;
+  }
+
+  private void addPageEnd(PageEnd end) {
+    world.await(ends.updateEnds(PageEndUpdate.newBuilder().addAdded(end).build()));
+  }
+
+  private void continuePage(PageEnd end) {
+    world.await(ends.updateEnds(PageEndUpdate.newBuilder().addContinued(end).build()));
+  }
+
   private void checkPageEnd(PageEnd end) {
-    world.await(new PageEnds(index).checkEnd(end));
+    world.await(ends.checkEnd(end));
   }
 
   private void renewGuard() {
