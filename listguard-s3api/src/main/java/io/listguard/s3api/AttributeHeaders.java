@@ -53,15 +53,21 @@ final class AttributeHeaders {
   static ObjectMetadata parseRequest(HttpHeaders request) {
     Map<String, String> userMetadata = new HashMap<>();
     Map<String, String> headers = new HashMap<>();
-    for (String sentName : request.names()) {
-      String name = Ascii.toLowerCase(sentName);
-      String value = String.join(",", request.getAll(name));
+    for (Map.Entry<String, String> header : request) {
+      String name = Ascii.toLowerCase(header.getKey());
       if (name.startsWith(METADATA_PREFIX)) {
-        userMetadata.put(name.substring(METADATA_PREFIX.length()), value);
+        userMetadata.merge(
+            name.substring(METADATA_PREFIX.length()),
+            header.getValue(),
+            AttributeHeaders::joinValues);
       } else if (NAMES.contains(name)) {
-        headers.put(name, name.equals(CONTENT_ENCODING) ? removeChunkedCoding(value) : value);
+        headers.merge(name, header.getValue(), AttributeHeaders::joinValues);
       }
     }
+    if (userMetadata.isEmpty() && headers.isEmpty()) {
+      return new ObjectMetadata(request.get("content-type", ""), Map.of(), Map.of());
+    }
+    headers.computeIfPresent(CONTENT_ENCODING, (name, value) -> removeChunkedCoding(value));
     headers.values().removeIf(String::isEmpty);
     headers.remove(STORAGE_CLASS, "STANDARD");
     int byteCount =
@@ -76,6 +82,10 @@ final class AttributeHeaders {
     ObjectTags.checkLimits(headers.getOrDefault(TAGGING, ""));
     checkEncryption(headers);
     return new ObjectMetadata(request.get("content-type", ""), userMetadata, headers);
+  }
+
+  private static String joinValues(String first, String second) {
+    return first + "," + second;
   }
 
   /** {@code aws-chunked} describes the request's framing, and not the object. */
@@ -102,6 +112,9 @@ final class AttributeHeaders {
   static ObjectMetadata parseCopyRequest(HttpHeaders request, ObjectMetadata source) {
     ObjectMetadata requested = parseRequest(request);
     ObjectMetadata content = isReplaced(request, "metadata") ? requested : source;
+    if (requested.headers().isEmpty() && source.headers().isEmpty()) {
+      return content;
+    }
     ObjectMetadata tagged = isReplaced(request, "tagging") ? requested : source;
     Map<String, String> headers = new HashMap<>(requested.headers());
     headers.keySet().removeAll(CONTENT_HEADERS);
@@ -143,6 +156,9 @@ final class AttributeHeaders {
   }
 
   static void applyOverrides(RequestHead request, HttpHeaders response) {
+    if (request.parameters().isEmpty()) {
+      return;
+    }
     for (String name : OVERRIDABLE) {
       String value = request.parameters().get("response-" + name);
       if (value != null) {
@@ -153,9 +169,11 @@ final class AttributeHeaders {
 
   /** Confirms, in the response to a write, the encryption that the request asked for. */
   static S3Response confirmEncryption(HttpHeaders request, S3Response response) {
-    ENCRYPTION_HEADERS.stream()
-        .filter(request::contains)
-        .forEach(name -> response.headers.set(name, request.get(name)));
+    for (String name : ENCRYPTION_HEADERS) {
+      if (request.contains(name)) {
+        response.headers.set(name, request.get(name));
+      }
+    }
     return response;
   }
 }

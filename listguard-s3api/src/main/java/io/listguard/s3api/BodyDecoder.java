@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Removes aws-chunked framing from a body, and verifies its signatures and checksums. */
 final class BodyDecoder {
@@ -32,7 +33,10 @@ final class BodyDecoder {
   private final Map<String, String> verifiedChecksums = new TreeMap<>();
   private final Map<String, String> trailers = new TreeMap<>();
   private final StringBuilder line = new StringBuilder();
-  private Hasher signedBytes = Hashing.sha256().newHasher();
+
+  /** Null until the first signed byte, because most requests have none. */
+  private @Nullable Hasher signedBytes;
+
   private String previousSignature;
   private String chunkSignature = "";
   private long chunkRemaining;
@@ -54,9 +58,10 @@ final class BodyDecoder {
       }
       checksums.put(CONTENT_MD5, Checksum.MD5.createDigest());
     }
+    boolean hasTrailer = headers.contains("x-amz-trailer");
     for (Checksum checksum : Checksum.values()) {
       String name = checksum.getHeaderName();
-      if (headers.contains(name) || headers.contains("x-amz-trailer", name, true)) {
+      if (headers.contains(name) || (hasTrailer && headers.contains("x-amz-trailer", name, true))) {
         checksums.put(name, checksum.createDigest());
       }
     }
@@ -75,7 +80,7 @@ final class BodyDecoder {
         checksum.update(input, position, length);
       }
       if (signed) {
-        signedBytes.putBytes(input, position, length);
+        getSignedBytes().putBytes(input, position, length);
       }
       position += length;
       decodedLength += length;
@@ -112,10 +117,23 @@ final class BodyDecoder {
     }
   }
 
+  private Hasher getSignedBytes() {
+    if (signedBytes == null) {
+      signedBytes = Hashing.sha256().newHasher();
+    }
+    return signedBytes;
+  }
+
+  /** Returns the hash of the signed bytes since the last call. */
+  private String takeSignedHash() {
+    String hash = signedBytes == null ? EMPTY_HASH : signedBytes.hash().toString();
+    signedBytes = null;
+    return hash;
+  }
+
   private void verifyChunk() {
     if (signed) {
-      verifyChained("-PAYLOAD", EMPTY_HASH + "\n" + signedBytes.hash(), chunkSignature);
-      signedBytes = Hashing.sha256().newHasher();
+      verifyChained("-PAYLOAD", EMPTY_HASH + "\n" + takeSignedHash(), chunkSignature);
     }
   }
 
@@ -149,9 +167,9 @@ final class BodyDecoder {
     if (signed && !trailers.isEmpty()) {
       trailers.forEach(
           (name, value) ->
-              signedBytes.putString(name + ":" + value + "\n", StandardCharsets.UTF_8));
-      verifyChained("-TRAILER", signedBytes.hash().toString(), trailerSignature);
-    } else if (signed && !chunked && !signedBytes.hash().toString().equals(payloadHash)) {
+              getSignedBytes().putString(name + ":" + value + "\n", StandardCharsets.UTF_8));
+      verifyChained("-TRAILER", takeSignedHash(), trailerSignature);
+    } else if (signed && !chunked && !takeSignedHash().equals(payloadHash)) {
       throw new S3Exception(
           S3Exception.Code.BAD_DIGEST, "The body does not match x-amz-content-sha256");
     }

@@ -52,6 +52,7 @@ enum Checksum {
   }
 
   private final Supplier<Digest> factory;
+  private final String headerName = "x-amz-checksum-" + Ascii.toLowerCase(name());
 
   Checksum(Supplier<Digest> factory) {
     this.factory = factory;
@@ -62,7 +63,7 @@ enum Checksum {
   }
 
   String getHeaderName() {
-    return "x-amz-checksum-" + Ascii.toLowerCase(name());
+    return headerName;
   }
 
   String getElementName() {

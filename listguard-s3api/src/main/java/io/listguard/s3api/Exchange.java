@@ -79,9 +79,10 @@ final class Exchange {
 
   private boolean isConditional() {
     return !request.getWriteCondition().equals(S3Backend.WriteCondition.NONE)
-        || request
-            .getPathHeader("x-amz-copy-source")
-            .equals(request.bucket() + "/" + request.key());
+        || (request.headers().contains("x-amz-copy-source")
+            && request
+                .getPathHeader("x-amz-copy-source")
+                .equals(request.bucket() + "/" + request.key()));
   }
 
   private boolean isStreamed() {

@@ -2,6 +2,7 @@ package io.listguard.s3api;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
@@ -10,6 +11,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -23,9 +26,18 @@ record RequestHead(
     String key,
     SortedMap<String, String> parameters,
     HttpHeaders headers) {
-  private static final Pattern SIGNATURE_PARAMETER =
-      Pattern.compile(
-          "x-amz-(algorithm|credential|date|expires|signedheaders|signature|content-sha256)");
+  private static final Set<String> SIGNATURE_PARAMETERS =
+      Set.of(
+          "x-amz-algorithm",
+          "x-amz-credential",
+          "x-amz-date",
+          "x-amz-expires",
+          "x-amz-signedheaders",
+          "x-amz-signature",
+          "x-amz-content-sha256");
+  private static final Splitter VERSION_SPLITTER = Splitter.on("?versionId=").limit(2);
+
+  private static final CharMatcher ETAG_PADDING = CharMatcher.anyOf("\" ");
 
   /** The headers that say what a call does, and that an SDK repeats in each attempt. */
   private static final Pattern CALL_HEADER =
@@ -58,7 +70,7 @@ record RequestHead(
     parameters.forEach(
         (name, value) -> {
           String header = Ascii.toLowerCase(name);
-          if (header.startsWith("x-amz-") && !SIGNATURE_PARAMETER.matcher(header).matches()) {
+          if (header.startsWith("x-amz-") && !SIGNATURE_PARAMETERS.contains(header)) {
             headers.set(header, encodeAsBytes(value));
           }
         });
@@ -125,7 +137,8 @@ record RequestHead(
    */
   String getRetryId() {
     String invocationId =
-        FORK_UNSAFE_USER_AGENT.matcher(headers.get("user-agent", "")).find()
+        !headers.contains("amz-sdk-invocation-id")
+                || FORK_UNSAFE_USER_AGENT.matcher(headers.get("user-agent", "")).find()
             ? ""
             : headers.get("amz-sdk-invocation-id", "");
     String token = headers.get("x-amz-client-token", invocationId);
@@ -164,21 +177,21 @@ record RequestHead(
    * path, so "?" and "#" do not end it: that would name another object. As in S3, "+" is a space.
    */
   String getPathHeader(String name) {
-    String[] fields = headers.get(name, "").split("\\?versionId=", 2);
-    if (fields.length > 1 && !fields[1].equals("null")) {
+    List<String> fields = VERSION_SPLITTER.splitToList(headers.get(name, ""));
+    if (fields.size() > 1 && !fields.get(1).equals("null")) {
       throw new S3Exception(
           S3Exception.Code.NOT_IMPLEMENTED,
           "The only versionId that " + name + " supports is null");
     }
     // The HTTP decoder made one character of each byte.
     String text =
-        new String(fields[0].getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+        new String(fields.get(0).getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
     String path = QueryStringDecoder.decodeComponent(text);
     return path.startsWith("/") ? path.substring(1) : path;
   }
 
   static String unquoteEtag(String etag) {
-    return CharMatcher.anyOf("\" ").trimFrom(etag);
+    return ETAG_PADDING.trimFrom(etag);
   }
 
   S3Backend.WriteCondition getWriteCondition() {

@@ -1,6 +1,7 @@
 package io.listguard.s3api;
 
 import com.google.common.base.Stopwatch;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.common.Futures;
 import io.listguard.common.LastResultCache;
 import io.listguard.protocol.rpc.EventLoops;
@@ -15,7 +16,9 @@ import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -24,6 +27,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -44,10 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class S3Connection extends ChannelInboundHandlerAdapter {
-  private static final LastResultCache<Long, String> DATES =
+  private static final LastResultCache<Long, AsciiString> DATES =
       new LastResultCache<>(
-          second -> DateFormatter.format(Date.from(Instant.ofEpochSecond(second))));
+          second -> AsciiString.of(DateFormatter.format(Date.from(Instant.ofEpochSecond(second)))));
 
+  private static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
   private static final long IDLE_DOWNLOAD_TIMEOUT_SECONDS = 20;
 
   private final Channel channel;
@@ -155,7 +160,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private void acceptContent(HttpContent content) {
     Exchange current = exchange;
     Runnable next = content instanceof LastHttpContent ? this::finishExchange : () -> {};
-    if (current == null) {
+    if (current == null || !content.content().isReadable()) {
       next.run();
       return;
     }
@@ -224,33 +229,38 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     requestEnd.complete(null);
     response
         .headers
-        .set("date", DATES.get(clock.instant().getEpochSecond()))
-        .set("x-amz-request-id", requestId)
-        .set("content-length", response.range.length());
-    var head =
-        new DefaultHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status), response.headers);
-    HttpUtil.setKeepAlive(head, keepAlive);
-    channel.write(head);
+        .set(HttpHeaderNames.DATE, DATES.get(clock.instant().getEpochSecond()))
+        .set(REQUEST_ID, requestId)
+        .set(HttpHeaderNames.CONTENT_LENGTH, response.range.length());
+    HttpUtil.setKeepAlive(response.headers, HttpVersion.HTTP_1_1, keepAlive);
+    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
     if (response.source != null) {
+      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, response.headers));
       await(
           response
               .range
               .transfer(response.source, bytes -> sendContent(bytes, response.isMemoryLow))
               .whenComplete((unused, failure) -> response.bufferRelease.run()),
-          unused -> endResponse(),
+          unused -> endResponse(LastHttpContent.EMPTY_LAST_CONTENT),
           failure -> channel.close());
       return;
     }
-    channel
-        .write(
-            new DefaultHttpContent(
-                headRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.document)))
+    endResponse(
+            new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                status,
+                headRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.document),
+                response.headers,
+                EmptyHttpHeaders.INSTANCE))
         .addListener(write -> response.bufferRelease.run());
-    endResponse();
   }
 
   private CompletableFuture<Void> sendContent(ByteBuffer bytes, BooleanSupplier isMemoryLow) {
+    ChannelFuture written =
+        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)));
+    if (written.isSuccess()) {
+      return CompletableFuture.completedFuture(null);
+    }
     var idleCheck =
         channel
             .eventLoop()
@@ -264,24 +274,24 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
                 IDLE_DOWNLOAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
     var sent = new CompletableFuture<Void>();
-    channel
-        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)))
-        .addListener(
-            write -> {
-              idleCheck.cancel(false);
-              if (write.isSuccess()) {
-                sent.complete(null);
-              } else {
-                sent.completeExceptionally(write.cause());
-              }
-            });
+    written.addListener(
+        write -> {
+          idleCheck.cancel(false);
+          if (write.isSuccess()) {
+            sent.complete(null);
+          } else {
+            sent.completeExceptionally(write.cause());
+          }
+        });
     return sent;
   }
 
-  private void endResponse() {
-    ChannelFuture written = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
-    written.addListener(
-        keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+  @CanIgnoreReturnValue
+  private ChannelFuture endResponse(LastHttpContent end) {
+    return channel
+        .writeAndFlush(end)
+        .addListener(
+            keepAlive ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
   }
 
   @Override
