@@ -1,5 +1,6 @@
 package io.listguard.simulator;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -8,164 +9,95 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
-import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
-import org.rocksdb.Priority;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import org.slf4j.LoggerFactory;
 
-/** Histories in RocksDB and chunks in files. Writes survive a process crash but are not synced. */
+/**
+ * Histories in {@link SortedRecords} and chunks in files. Writes survive a process crash but are
+ * not synced.
+ */
 final class DiskStorage implements ShardStorage {
   private interface DiskAction<T> {
-    T run() throws IOException, RocksDBException;
+    T run() throws IOException;
   }
 
-  private final RocksDB database;
-  private final Path chunkDirectory;
-  private final WriteOptions writeOptions;
-  private final HistoryWriter writer;
+  private static final int LEAF_CAPACITY = 256;
 
-  /** {@code batchStarter} decides when a batch of writes starts. */
-  DiskStorage(Path directory, Executor batchStarter) throws IOException {
-    writer = new HistoryWriter(this::writeHistories, batchStarter);
+  private final SortedRecords histories;
+  private final Path chunkDirectory;
+
+  DiskStorage(Path directory) throws IOException {
     chunkDirectory = Files.createDirectories(directory.resolve("chunks"));
-    // In the default temporary directory, each killed process would leave a copy of the library.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    Options options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setMaxWriteBufferNumber(6)
-            // Most objects are deleted within minutes. Large levels rewrite them less often
-            // meanwhile.
-            .setWriteBufferSize(256L << 20)
-            .setMaxBytesForLevelBase(2L << 30)
-            .setMaxBackgroundJobs(6)
-            .setLevel0SlowdownWritesTrigger(100)
-            .setLevel0StopWritesTrigger(200)
-            .setBytesPerSync(1 << 20)
-            .setMemtableWholeKeyFiltering(true)
-            .setMemtablePrefixBloomSizeRatio(0.02)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setFilterPolicy(new BloomFilter())
-                    .setBlockCache(new LRUCache(256 << 20)));
-    writeOptions = new WriteOptions();
-    database = access(() -> RocksDB.open(options, directory.resolve("keys").toString()));
+    ScheduledExecutorService background =
+        Executors.newScheduledThreadPool(
+            2, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("storage-%d").build());
+    histories = new SortedRecords(directory.resolve("records"), LEAF_CAPACITY, background);
+    RocksDbMigration.moveHistories(directory, histories);
+    var unused = background.scheduleWithFixedDelay(this::compactLog, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void compactLog() {
+    try {
+      histories.compactLog();
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(DiskStorage.class).warn("Cannot compact the records", e);
+    }
   }
 
   @CanIgnoreReturnValue
   private static <T> T access(DiskAction<T> action) {
     try {
       return action.run();
-    } catch (IOException | RocksDBException e) {
+    } catch (IOException e) {
       throw new IllegalStateException("Disk access failed: " + e.getMessage(), e);
     }
   }
 
   @Override
   public KeyHistory getHistory(ByteString key) {
-    KeyHistory pending = writer.findPending(key);
-    if (pending != null) {
-      return pending;
-    }
-    return access(
-        () ->
-            KeyHistory.parseFrom(
-                Objects.requireNonNullElse(database.get(key.toByteArray()), new byte[0])));
+    byte[] value = histories.findValue(key.toByteArray());
+    return value == null ? KeyHistory.getDefaultInstance() : parseHistory(value);
+  }
+
+  private static KeyHistory parseHistory(byte[] value) {
+    return access(() -> KeyHistory.parseFrom(value));
   }
 
   @Override
   public void putHistory(ByteString key, KeyHistory history) {
-    writer.putHistory(key, history);
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitWrites() {
-    return writer.awaitWrites();
-  }
-
-  private void writeHistories(Map<ByteString, KeyHistory> histories) {
-    access(
-        () -> {
-          try (var batch = new WriteBatch()) {
-            for (Map.Entry<ByteString, KeyHistory> entry : histories.entrySet()) {
-              if (entry.getValue().getVersionsCount() == 0) {
-                batch.delete(entry.getKey().toByteArray());
-              } else {
-                batch.put(entry.getKey().toByteArray(), entry.getValue().toByteArray());
-              }
-            }
-            database.write(writeOptions, batch);
-          }
-          return histories;
-        });
+    if (history.getVersionsCount() == 0) {
+      histories.removeKey(key.toByteArray());
+    } else {
+      histories.putValue(key.toByteArray(), history.toByteArray());
+    }
   }
 
   @Override
   public Cursor openCursor(ByteString endKey) {
-    var bound = new Slice(endKey.toByteArray());
-    ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
-    RocksIterator iterator = database.newIterator(options);
+    SortedRecords.Scanner cursor = histories.new Scanner();
+    byte[] end = endKey.toByteArray();
     return new Cursor() {
       private boolean started;
       private Map.@Nullable Entry<ByteString, KeyHistory> current;
 
       @Override
       public Map.@Nullable Entry<ByteString, KeyHistory> advanceTo(ByteString key) {
-        if (isBefore(key)) {
-          iterator.next();
-          readCurrent();
-        }
-        if (!started || isBefore(key)) {
+        if (!started || (current != null && Keys.ORDER.compare(current.getKey(), key) < 0)) {
           started = true;
-          iterator.seek(key.toByteArray());
-          readCurrent();
+          Map.Entry<byte[], byte[]> next = cursor.advanceTo(key.toByteArray());
+          current =
+              next == null || Arrays.compareUnsigned(next.getKey(), end) >= 0
+                  ? null
+                  : Map.entry(
+                      UnsafeByteOperations.unsafeWrap(next.getKey()),
+                      parseHistory(next.getValue()));
         }
         return current;
-      }
-
-      private boolean isBefore(ByteString key) {
-        return current != null && Keys.ORDER.compare(current.getKey(), key) < 0;
-      }
-
-      private void readCurrent() {
-        current =
-            access(
-                    () -> {
-                      iterator.status();
-                      return iterator.isValid()
-                          ? Optional.of(
-                              Map.entry(
-                                  UnsafeByteOperations.unsafeWrap(iterator.key()),
-                                  KeyHistory.parseFrom(iterator.value())))
-                          : Optional.<Map.Entry<ByteString, KeyHistory>>empty();
-                    })
-                .orElse(null);
-      }
-
-      @Override
-      public void close() {
-        iterator.close();
-        options.close();
-        bound.close();
       }
     };
   }

@@ -1,12 +1,11 @@
 package io.listguard.simulator;
 
 import com.google.common.base.Utf8;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
-import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.simulator.proto.ChunkAccess;
@@ -18,10 +17,13 @@ import io.listguard.simulator.proto.ListedKey;
 import io.listguard.simulator.proto.ShardRequest;
 import io.listguard.simulator.proto.ShardResponse;
 import io.listguard.simulator.proto.StoredObject;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.ToLongFunction;
@@ -45,7 +47,9 @@ final class Shard {
   private final FaultInjector faults;
   private final Striped<Lock> locks = Striped.lock(256);
   private final Map<ByteString, Long> absenceExpiries = new ConcurrentHashMap<>();
-  private final ListMultimap<Long, ByteString> unsettledKeysBySecond = ArrayListMultimap.create();
+
+  /** Each key follows its length. As objects, millions of keys would burden the collector. */
+  private final Map<Long, ByteArrayDataOutput> unsettledKeysBySecond = new HashMap<>();
 
   Shard(
       int shardIndex,
@@ -62,7 +66,8 @@ final class Shard {
     generated =
         new GeneratedObjects(
             settings.get(SimulatorSettings.GENERATED_OBJECTS),
-            settings.get(SimulatorSettings.GENERATED_SEED));
+            settings.get(SimulatorSettings.GENERATED_SEED),
+            settings.get(SimulatorSettings.FIRST_PARTITIONED_TABLE));
   }
 
   ShardResponse handle(ShardRequest request) {
@@ -206,20 +211,29 @@ final class Shard {
   /** The keys that settle in one second share a timer. */
   private synchronized void scheduleCleanup(ByteString key, long settleMillis) {
     long second = settleMillis / 1000 + 1;
-    if (!unsettledKeysBySecond.containsKey(second)) {
+    ByteArrayDataOutput keys = unsettledKeysBySecond.get(second);
+    if (keys == null) {
+      keys = ByteStreams.newDataOutput();
+      unsettledKeysBySecond.put(second, keys);
       scheduler.schedule(
           Duration.ofMillis(second * 1000 + 10 - scheduler.currentTimeMillis()),
           () -> cleanUpKeys(second));
     }
-    unsettledKeysBySecond.put(second, key);
+    keys.writeInt(key.size());
+    keys.write(key.toByteArray());
   }
 
   private void cleanUpKeys(long second) {
-    List<ByteString> keys;
+    ByteBuffer keys;
     synchronized (this) {
-      keys = unsettledKeysBySecond.removeAll(second);
+      keys =
+          ByteBuffer.wrap(
+              Objects.requireNonNull(unsettledKeysBySecond.remove(second)).toByteArray());
     }
-    keys.forEach(key -> runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key))));
+    while (keys.hasRemaining()) {
+      ByteString key = ByteString.copyFrom(keys, keys.getInt());
+      runLocked(key, () -> storeWithoutSettled(key, storage.getHistory(key)));
+    }
   }
 
   private void drawLags(KeyVersion.Builder version, ByteString key, boolean newKey) {
@@ -258,12 +272,7 @@ final class Shard {
             .addAllVersions(versions.subList(firstKept, versions.size()))
             .build());
     for (KeyVersion version : versions.subList(0, firstKept)) {
-      if (version.getObject().getChunksCount() > 0) {
-        Futures.addCallback(
-            storage.awaitWrites(),
-            unused -> router.deleteChunks(version.getObject().getChunksList()),
-            failure -> {});
-      }
+      router.deleteChunks(version.getObject().getChunksList());
     }
   }
 
@@ -278,50 +287,49 @@ final class Shard {
         Collections.max(List.of(range.getPrefix(), range.getStartKey()), Keys.ORDER);
     long generatedIndex = generated.findCeiling(position);
     ByteString generatedKey = getGeneratedKey(generatedIndex, endKey);
-    try (ShardStorage.Cursor cursor = storage.openCursor(endKey)) {
-      for (int scannedCount = 0; ; scannedCount++) {
-        Map.Entry<ByteString, KeyHistory> stored = cursor.advanceTo(position);
+    ShardStorage.Cursor cursor = storage.openCursor(endKey);
+    for (int scannedCount = 0; ; scannedCount++) {
+      Map.Entry<ByteString, KeyHistory> stored = cursor.advanceTo(position);
 
-        if (stored != null && Keys.ORDER.compare(stored.getKey(), generatedKey) > 0) {
-          stored = null;
-        }
-        ByteString key = stored != null ? stored.getKey() : generatedKey;
-        if (Keys.ORDER.compare(key, endKey) >= 0) {
-          return;
-        }
-        if (page.getListedCount() == range.getLimit() || scannedCount == MAX_SCANNED_KEYS) {
-          page.setResumeKey(key);
-          return;
-        }
-        StoredObject object =
-            stored != null
-                ? chooseObject(key, stored.getValue(), consistent, KeyVersion::getListSettleMillis)
-                : router.getShard(key) == shardIndex ? generated.getObject(generatedIndex) : null;
-        ByteString commonPrefix =
-            object != null || (stored != null && !consistent && keepsPrefix(key))
-                ? findCommonPrefix(range, key)
-                : null;
-        if (commonPrefix != null) {
-          page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
-          position = Keys.getPrefixEnd(commonPrefix);
-          generatedIndex = generated.skipPrefix(commonPrefix, generatedIndex);
-          generatedKey = getGeneratedKey(generatedIndex, endKey);
-          continue;
-        }
-        if (object != null) {
-          page.addListed(
-              ListedKey.newBuilder()
-                  .setKey(key)
-                  .setObject(
-                      StoredObject.newBuilder()
-                          .setSize(object.getSize())
-                          .setEtag(object.getEtag())
-                          .setLastModifiedSeconds(object.getLastModifiedSeconds())));
-        }
-        position = Keys.getSuccessor(key);
-        if (key.equals(generatedKey)) {
-          generatedKey = getGeneratedKey(++generatedIndex, endKey);
-        }
+      if (stored != null && Keys.ORDER.compare(stored.getKey(), generatedKey) > 0) {
+        stored = null;
+      }
+      ByteString key = stored != null ? stored.getKey() : generatedKey;
+      if (Keys.ORDER.compare(key, endKey) >= 0) {
+        return;
+      }
+      if (page.getListedCount() == range.getLimit() || scannedCount == MAX_SCANNED_KEYS) {
+        page.setResumeKey(key);
+        return;
+      }
+      StoredObject object =
+          stored != null
+              ? chooseObject(key, stored.getValue(), consistent, KeyVersion::getListSettleMillis)
+              : router.getShard(key) == shardIndex ? generated.getObject(generatedIndex) : null;
+      ByteString commonPrefix =
+          object != null || (stored != null && !consistent && keepsPrefix(key))
+              ? findCommonPrefix(range, key)
+              : null;
+      if (commonPrefix != null) {
+        page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
+        position = Keys.getPrefixEnd(commonPrefix);
+        generatedIndex = generated.skipPrefix(commonPrefix, generatedIndex);
+        generatedKey = getGeneratedKey(generatedIndex, endKey);
+        continue;
+      }
+      if (object != null) {
+        page.addListed(
+            ListedKey.newBuilder()
+                .setKey(key)
+                .setObject(
+                    StoredObject.newBuilder()
+                        .setSize(object.getSize())
+                        .setEtag(object.getEtag())
+                        .setLastModifiedSeconds(object.getLastModifiedSeconds())));
+      }
+      position = Keys.getSuccessor(key);
+      if (key.equals(generatedKey)) {
+        generatedKey = getGeneratedKey(++generatedIndex, endKey);
       }
     }
   }

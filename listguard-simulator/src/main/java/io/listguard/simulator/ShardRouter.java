@@ -24,8 +24,10 @@ import java.util.stream.IntStream;
 record ShardRouter(
     int shardCount, BiFunction<Integer, ShardRequest, CompletableFuture<ShardResponse>> transport) {
   int getShard(ByteString key) {
-    return Math.floorMod(
-        Hashing.murmur3_32_fixed().hashBytes(key.asReadOnlyByteBuffer()).asInt(), shardCount);
+    return shardCount == 1
+        ? 0
+        : Math.floorMod(
+            Hashing.murmur3_32_fixed().hashBytes(key.asReadOnlyByteBuffer()).asInt(), shardCount);
   }
 
   CompletableFuture<Optional<StoredObject>> readKey(ByteString key, boolean consistent) {

@@ -3,7 +3,6 @@ package io.listguard.simulator;
 import com.google.protobuf.ByteString;
 import io.listguard.simulator.proto.KeyHistory;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,24 +10,16 @@ import org.jspecify.annotations.Nullable;
  */
 interface ShardStorage {
   /** Reads histories in ascending key order. */
-  interface Cursor extends AutoCloseable {
+  interface Cursor {
     /** Returns the first history at or after {@code key}, which never decreases between calls. */
     Map.@Nullable Entry<ByteString, KeyHistory> advanceTo(ByteString key);
-
-    @Override
-    default void close() {}
   }
 
   /** Returns a history without versions for an unknown key. */
   KeyHistory getHistory(ByteString key);
 
-  /** An empty history removes the key. {@link #getHistory} returns the new history at once. */
+  /** An empty history removes the key. */
   void putHistory(ByteString key, KeyHistory history);
-
-  /** Completes when all earlier histories are visible to cursors and survive a process crash. */
-  default CompletableFuture<Void> awaitWrites() {
-    return CompletableFuture.completedFuture(null);
-  }
 
   Cursor openCursor(ByteString endKey);
 

@@ -61,17 +61,8 @@ public final class Simulator {
     faults = new FaultInjector(scheduler, eventLoops::sleep, settings);
     peers = SimulatorControl.connect(settings, eventLoops);
     router = new ShardRouter(settings.get(SimulatorSettings.PEERS).size(), this::route);
-    storage = new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY), this::runAfterPoll);
+    storage = new DiskStorage(settings.get(SimulatorSettings.DATA_DIRECTORY));
     shard = new Shard(shardIndex, router, storage, scheduler, faults);
-  }
-
-  /** On a network thread, lets the other requests of the same poll go first. */
-  private void runAfterPoll(Runnable task) {
-    if (eventLoops.findCurrentIndex() >= 0) {
-      eventLoops.chooseLoop().execute(task);
-    } else {
-      task.run();
-    }
   }
 
   void start() throws IOException {
@@ -106,11 +97,7 @@ public final class Simulator {
       // Merging and formatting a page would hold up the network thread for milliseconds.
       return request.hasList() ? response.thenApplyAsync(page -> page, shardExecutor) : response;
     }
-    if (request.hasWrite()) {
-      ShardResponse response = shard.handle(request);
-      return storage.awaitWrites().thenApply(unused -> response);
-    }
-    return request.hasReadKey()
+    return request.hasReadKey() || request.hasWrite()
         ? CompletableFuture.completedFuture(shard.handle(request))
         : CompletableFuture.supplyAsync(() -> shard.handle(request), shardExecutor);
   }

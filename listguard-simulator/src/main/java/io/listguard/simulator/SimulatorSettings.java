@@ -61,6 +61,13 @@ public final class SimulatorSettings {
           0,
           Long.MAX_VALUE,
           "Determines the names and bytes of the generated objects.");
+  public static final Setting<Long> FIRST_PARTITIONED_TABLE =
+      Setting.ofLong(
+          "simulator.first-partitioned-table",
+          GeneratedObjects.MAX_TABLE_COUNT,
+          0,
+          GeneratedObjects.MAX_TABLE_COUNT,
+          "From this generated table on, the objects are in 25,000 small directories each.");
 
   public static final Setting<LagMode> LAG_MODE =
       Setting.ofEnum(
@@ -174,7 +181,8 @@ public final class SimulatorSettings {
               POLL_INTERVAL,
               LOG_REQUESTS,
               GENERATED_OBJECTS,
-              GENERATED_SEED)
+              GENERATED_SEED,
+              FIRST_PARTITIONED_TABLE)
           .add(S3Config.BUCKET, S3Config.ACCESS_KEY, S3Config.SECRET_KEY)
           .addAll(BEHAVIOR)
           .build();
