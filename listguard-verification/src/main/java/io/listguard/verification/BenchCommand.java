@@ -1,5 +1,6 @@
 package io.listguard.verification;
 
+import io.listguard.verification.scale.DirectoriesCommand;
 import io.listguard.verification.scale.FailoverCommand;
 import io.listguard.verification.scale.LargeDirectoryCommand;
 import io.listguard.verification.scale.LargeIndexCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
       NightlyCommand.class,
       FailoverCommand.class,
       NightCommand.class,
+      DirectoriesCommand.class,
       LargeDirectoryCommand.class,
       LargeIndexCommand.class
     })

@@ -30,11 +30,14 @@ final class ClientLoops implements Executor, AutoCloseable {
   private final ObjectStore store;
 
   /** {@code environment} has the variables of {@code cluster.env}. */
-  ClientLoops(Map<String, String> environment, Duration pollInterval) throws IOException {
+  ClientLoops(Map<String, String> environment, Duration pollInterval, int maxThreadCount)
+      throws IOException {
     String certificate = environment.getOrDefault("LISTGUARD_CA_CERTIFICATE", "");
     eventLoops =
         new EventLoops(
-            "client", Math.min(8, Runtime.getRuntime().availableProcessors()), pollInterval);
+            "client",
+            Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors()),
+            pollInterval);
     loops = ImmutableList.copyOf(Iterables.filter(eventLoops.getGroup(), EventLoop.class));
     transport =
         new NettyTransport(
@@ -64,6 +67,11 @@ final class ClientLoops implements Executor, AutoCloseable {
   ClientBuilder bindClient(ClientBuilder builder, int clientIndex) {
     EventLoop loop = loops.get(clientIndex % loops.size());
     return builder.store(store).transport(address -> transport.openChannel(address, loop));
+  }
+
+  /** Returns the calling loop, or else any. */
+  EventLoop chooseLoop() {
+    return eventLoops.chooseLoop();
   }
 
   /** Returns the index of the calling loop, or -1 on another thread. */

@@ -10,6 +10,7 @@ import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.verification.faults.ClusterInspector;
+import io.listguard.verification.history.Violation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -140,6 +141,23 @@ final class CommitProbe {
 
   static Anomalies runOnListGuard(ClientPool clients, String root) {
     return new CommitProbe(new GuardedStorage(clients)).runJobs(root.substring(1) + "/probe");
+  }
+
+  /**
+   * Fails if the {@code guarded} reader was wrong, or the {@code direct} one was right on a store
+   * that lags.
+   */
+  static void checkAnomalies(
+      ScenarioContext context, Anomalies direct, Anomalies guarded, boolean storeLags) {
+    context.putFigure("direct_reader_wrong_listing_count", direct.wrongListingCount);
+    ViolationException.checkAnswer(
+        "Wrong listings and stale reads right after a change",
+        0,
+        guarded.wrongListingCount + guarded.staleReadCount);
+    if (direct.wrongListingCount == 0 && storeLags) {
+      throw new ViolationException(
+          Violation.Kind.INCONCLUSIVE, "A direct reader saw no anomaly, so the store did not lag");
+    }
   }
 
   private Anomalies runJobs(String parent) {

@@ -11,6 +11,7 @@ import io.listguard.simulator.GeneratedObjects;
 import java.io.IOException;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
@@ -20,27 +21,42 @@ final class ImportedTables {
   static final String LATENCY_PREFIX = "cold_listing_";
 
   private static final GeneratedObjects OBJECTS = JobParents.EXISTING_OBJECTS;
-  private static final int FIRST_TABLE = JobParents.MERGED_COUNT;
+
+  /** On an existing cluster, the tables before it are the merged parents of the first ten runs. */
+  private static final int FIRST_SHARED_TABLE = 5000;
+
+  static final int MAX_RUN_NUMBER = 10;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   static final long MAX_FILE_COUNT =
-      OBJECTS.objectCount() - (long) FIRST_TABLE * GeneratedObjects.FILES_PER_TABLE;
+      OBJECTS.objectCount() - (long) JobParents.MERGED_COUNT * GeneratedObjects.FILES_PER_TABLE;
+
+  /** Leaves one table for each generator to round up. */
+  static final long MAX_SHARED_FILE_COUNT = 990_000_000;
 
   private final ScenarioContext context;
   private final long tableCount;
+  private final long firstTable;
 
-  /** Rounds {@code fileCount} up to whole tables. */
+  /** Rounds this generator's share of {@code fileCount} up to whole tables. */
   ImportedTables(ScenarioContext context, long fileCount) {
     this.context = context;
-    tableCount = LongMath.divide(fileCount, GeneratedObjects.FILES_PER_TABLE, RoundingMode.UP);
+    LoadGenerator generator = context.getGenerator();
+    tableCount =
+        LongMath.divide(
+            fileCount, (long) generator.count * GeneratedObjects.FILES_PER_TABLE, RoundingMode.UP);
+    firstTable =
+        generator.existingCluster
+            ? FIRST_SHARED_TABLE + (generator.number - 1) * tableCount
+            : JobParents.MERGED_COUNT;
   }
 
   long getFileCount() {
     return tableCount * GeneratedObjects.FILES_PER_TABLE;
   }
 
-  private static NamespacePath getFirstDirectory(long tableIndex) {
-    return NamespacePath.parse("/" + OBJECTS.getDirectory(FIRST_TABLE + tableIndex, 0).prefix());
+  private NamespacePath getFirstDirectory(long tableIndex) {
+    return NamespacePath.parse("/" + OBJECTS.getDirectory(firstTable + tableIndex, 0).prefix());
   }
 
   void startImport() throws ListGuardException {
@@ -54,6 +70,7 @@ final class ImportedTables {
     if (tableCount == 0) {
       return;
     }
+    context.getBarrier().waitForAll();
     String root = getFirstDirectory(0).getParent().getParent().toString();
     context.waitUntil(
         getFileCount() + " files are imported",
@@ -70,13 +87,27 @@ final class ImportedTables {
     context.putFigure("imported_file_count", getFileCount());
   }
 
+  /** Returns the stream of cold listings, or none without imported files. */
+  List<MeasuredWorkload.Arrivals> listArrivals(
+      NightlyRates rates, ClientPool readers, Latencies latencies) {
+    return tableCount == 0
+        ? List.of()
+        : List.of(
+            new MeasuredWorkload.Arrivals(
+                "cold_listing",
+                rates.coldListings(),
+                1,
+                (number, scheduledNanos) ->
+                    checkListing(readers.takeNextClient(), latencies, scheduledNanos)));
+  }
+
   /** Lists a uniformly chosen directory. The expected digest is computed after the timing. */
-  CompletableFuture<Void> checkListing(
+  private CompletableFuture<Void> checkListing(
       ListGuardClient client, Latencies latencies, long scheduledNanos) {
     var random = ThreadLocalRandom.current();
     GeneratedObjects.Directory directory =
         OBJECTS.getDirectory(
-            FIRST_TABLE + random.nextLong(tableCount), random.nextInt(JobParents.DAYS_PER_TABLE));
+            firstTable + random.nextLong(tableCount), random.nextInt(JobParents.DAYS_PER_TABLE));
     String path = "/" + directory.prefix();
     return client
         .listAsync(path)

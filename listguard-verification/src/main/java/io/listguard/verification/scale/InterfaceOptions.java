@@ -18,6 +18,10 @@ final class InterfaceOptions {
       description = "For --interface hadoop: $(hadoop classpath --glob):$(listguard classpath)")
   private String hadoopClasspath = "";
 
+  boolean isJava() {
+    return selected == DirectoryReader.Interface.JAVA;
+  }
+
   boolean needsGateway() {
     return selected == DirectoryReader.Interface.GATEWAY;
   }

@@ -143,21 +143,27 @@ final class JobPipeline {
     return delete.get().thenRun(() -> latencies.recordSince("delete_call", startNanos));
   }
 
-  /** Estimates from one file whether the job's files had reached their natural keys. */
   private CompletableFuture<Job> sampleObjectKey(Job job) {
     String path =
         job.getPath() + "/" + job.files.getName(ThreadLocalRandom.current().nextInt(fileCount));
+    return sampleObjectKey(context, writers, path, fileCount).thenApply(unused -> job);
+  }
+
+  /**
+   * Estimates from the file at {@code path} whether a job's files had reached their natural keys.
+   */
+  static CompletableFuture<Void> sampleObjectKey(
+      ScenarioContext context, ClientPool writers, String path, int fileCount) {
     return writers
         .call(
             client ->
                 client.sendOverlayAsync(
                     OverlayRequest.newBuilder().setExplain(path).build(), ClientPool.CALL_TIMEOUT))
-        .thenApply(
+        .thenAccept(
             response -> {
               boolean natural = path.equals("/" + response.getExplanation().getObjectKey());
               context.addCount(
                   natural ? RETIRED_AT_NATURAL_KEY_COUNT : RETIRED_AT_OTHER_KEY_COUNT, fileCount);
-              return job;
             });
   }
 
@@ -188,16 +194,21 @@ final class JobPipeline {
     return removedFilePaths.get(ThreadLocalRandom.current().nextInt(removedFilePaths.size()));
   }
 
-  /** Chooses a job by Zipf's law with exponent 1, newest first. The caller releases it. */
-  Job retainPopularJob() {
-    List<Job> jobs = catalog;
+  /** Returns a rank from 1 to {@code maxRank}, with a probability in proportion to 1 / rank. */
+  static int drawZipfRank(int maxRank) {
     RandomGenerator random = ThreadLocalRandom.current();
     int rank;
     // Rejection sampling turns the log-uniform draw, whose weight is ln(1 + 1/rank), into 1/rank.
     do {
-      rank = Math.min(jobs.size(), (int) Math.pow(jobs.size() + 1, random.nextDouble()));
+      rank = Math.min(maxRank, (int) Math.pow(maxRank + 1, random.nextDouble()));
     } while (random.nextDouble() * rank * Math.log1p(1.0 / rank) > Math.log(2));
-    Job job = jobs.get(jobs.size() - rank);
+    return rank;
+  }
+
+  /** Chooses a job by Zipf's law with exponent 1, newest first. The caller releases it. */
+  Job retainPopularJob() {
+    List<Job> jobs = catalog;
+    Job job = jobs.get(jobs.size() - drawZipfRank(jobs.size()));
     return job.tryRetain() ? job : retainPopularJob();
   }
 }

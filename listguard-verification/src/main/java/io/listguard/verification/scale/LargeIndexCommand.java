@@ -276,7 +276,7 @@ public final class LargeIndexCommand extends ScenarioCommand {
     context.logProgress("reading cold entries");
     // Lookups of one file warm up the code, and leave the caches cold.
     context.runCalls(10 * lookupCount, LOOKUP_CONCURRENCY, unused -> checkLookup(context, 0));
-    var latencies = new Latencies();
+    var latencies = new Latencies(RateSchedule.STEADY);
     context.runCalls(
         lookupCount,
         LOOKUP_CONCURRENCY,

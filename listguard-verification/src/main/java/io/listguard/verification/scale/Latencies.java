@@ -11,9 +11,25 @@ import org.HdrHistogram.Histogram;
 final class Latencies {
   private volatile Map<String, Histogram> histograms = new ConcurrentHashMap<>();
 
+  private final RateSchedule schedule;
+  private volatile long intervalStartNanos = System.nanoTime();
+
+  /**
+   * A call that {@code schedule} exempts is recorded under its name with the prefix {@code burst_}.
+   */
+  Latencies(RateSchedule schedule) {
+    this.schedule = schedule;
+  }
+
+  RateSchedule getSchedule() {
+    return schedule;
+  }
+
   void recordSince(String name, long startNanos) {
     histograms
-        .computeIfAbsent(name, unused -> new ConcurrentHistogram(2))
+        .computeIfAbsent(
+            schedule.isExempt(startNanos - intervalStartNanos) ? "burst_" + name : name,
+            unused -> new ConcurrentHistogram(2))
         .recordValue(Math.max(0, System.nanoTime() - startNanos) / 1000);
   }
 
@@ -21,6 +37,7 @@ final class Latencies {
   SortedMap<String, Histogram> takeInterval() {
     Map<String, Histogram> interval = histograms;
     histograms = new ConcurrentHashMap<>();
+    intervalStartNanos = System.nanoTime();
     return new TreeMap<>(interval);
   }
 }

@@ -117,7 +117,8 @@ public final class NightCommand extends ScenarioCommand {
                 NightlyRates.DIRECTORY_CHANGES_PER_SECOND)
             .getShare(generator);
     long startNanos = System.nanoTime();
-    Map<String, OpenLoop> loops = new NightlyMeasurement(context, workload, rates).startLoops();
+    Map<String, OpenLoop> loops =
+        new NightlyMeasurement(context, workload, rates).startLoops(workload.listArrivals(rates));
     List<OpenLoop> writeLoops =
         List.of(
             Objects.requireNonNull(loops.get("create")),

@@ -2,14 +2,14 @@ package io.listguard.verification.scale;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
 import io.listguard.common.Settings;
 import io.listguard.common.Units;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.launcher.ProcessRole;
-import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.simulator.GeneratedObjects;
 import io.listguard.simulator.SimulatorSettings;
-import io.listguard.verification.history.Violation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -29,6 +29,11 @@ import picocli.CommandLine.Option;
 public class NightlyCommand extends ScenarioCommand {
   private static final Duration FAULT_DELAY = Duration.ofSeconds(5);
   private static final Duration FAULT_RUN_DURATION = Duration.ofSeconds(20);
+
+  /** Threads for each unit of the load factor, which keep each about 70% busy. */
+  private static final double STORE_THREADS_PER_LOAD = 2.5;
+
+  private static final double CLIENT_THREADS_PER_LOAD = 4;
 
   private static final double MIN_LOAD_FACTOR = 0.001;
   private static final double MAX_LOAD_FACTOR = 50;
@@ -99,6 +104,12 @@ public class NightlyCommand extends ScenarioCommand {
       description = "Start the warm-up while the reconciler still copies the preloaded files.")
   private boolean noPreloadWait;
 
+  @Option(
+      names = "--no-large-queries",
+      description =
+          "Omit the queries of 10,000 directories from --profile partitions, on a small machine.")
+  private boolean noLargeQueries;
+
   @Option(names = "--no-client-cache", description = "Turn the readers' listing caches off.")
   private boolean noClientCache;
 
@@ -148,13 +159,24 @@ public class NightlyCommand extends ScenarioCommand {
   }
 
   @Override
+  int getClientThreadCount() {
+    return Math.max(
+        super.getClientThreadCount(),
+        (int) (CLIENT_THREADS_PER_LOAD * getPeakLoadFactor() / generator.count));
+  }
+
+  private double getPeakLoadFactor() {
+    return loadFactor * (getProfile() == NightlyProfile.PARTITIONS ? RateSchedule.BURST_FACTOR : 1);
+  }
+
+  @Override
   boolean isFullSize() {
     return getProfile() != NightlyProfile.TUNING && getProfile() != NightlyProfile.SMALL;
   }
 
   @Override
   boolean isTlsEnabled() {
-    return super.isTlsEnabled() || getProfile() == NightlyProfile.PRODUCTION;
+    return super.isTlsEnabled() || getProfile().hasProductionConditions();
   }
 
   private NightlyProfile getProfile() {
@@ -169,15 +191,26 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Override
   Map<String, String> getClusterSettings() {
+    GeneratedObjects objects =
+        getProfile() == NightlyProfile.PARTITIONS
+            ? PartitionedTables.OBJECTS
+            : JobParents.EXISTING_OBJECTS;
     return Map.of(
         SimulatorSettings.GENERATED_OBJECTS.key(),
-        Long.toString(JobParents.EXISTING_OBJECTS.objectCount()),
+        Long.toString(objects.objectCount()),
+        SimulatorSettings.FIRST_PARTITIONED_TABLE.key(),
+        Long.toString(objects.firstPartitionedTable()),
         SimulatorSettings.LATENCY.key(),
         Units.formatDuration(getProfile().getStoreLatency()),
         SimulatorSettings.POLL_INTERVAL.key(),
         Units.formatDuration(pollInterval),
         SimulatorSettings.THREAD_COUNT.key(),
-        Long.toString(Math.max(3, Math.round(1.5 * loadFactor))));
+        Long.toString(
+            Math.max(
+                3,
+                Math.min(
+                    Runtime.getRuntime().availableProcessors(),
+                    Math.round(STORE_THREADS_PER_LOAD * getPeakLoadFactor())))));
   }
 
   @Override
@@ -186,11 +219,22 @@ public class NightlyCommand extends ScenarioCommand {
         && (awaitConverged
             || killedProcessName != null
             || pausedProcessName != null
-            || importedFileCount != null
-            || getProfile() == NightlyProfile.PRODUCTION)) {
+            || getProfile() == NightlyProfile.PARTITIONS)) {
       return Optional.of(
-          "--existing-cluster excludes --await-converged, --kill-node, --pause-node,"
-              + " --imported-files and --profile production");
+          "--existing-cluster excludes --await-converged, --kill-node, --pause-node and"
+              + " --profile partitions");
+    }
+    if (generator.existingCluster
+        && getImportedFileCount() > 0
+        && (getImportedFileCount() > ImportedTables.MAX_SHARED_FILE_COUNT
+            || generator.runNumber > ImportedTables.MAX_RUN_NUMBER)) {
+      return Optional.of(
+          "--existing-cluster allows at most %d imported files, and those only up to --run %d"
+              .formatted(ImportedTables.MAX_SHARED_FILE_COUNT, ImportedTables.MAX_RUN_NUMBER));
+    }
+    if (getProfile() == NightlyProfile.PARTITIONS
+        && (directorySizes != null || !interfaceOptions.isJava())) {
+      return Optional.of("--profile partitions excludes --sizes and --interface");
     }
     if (!(loadFactor >= MIN_LOAD_FACTOR && loadFactor <= MAX_LOAD_FACTOR)) {
       return Optional.of(
@@ -232,40 +276,42 @@ public class NightlyCommand extends ScenarioCommand {
             getShare(readerCount, defaults.writerCount / 3),
             index -> !noClientCache,
             defaults.getCallPolicy());
-    var workload =
-        new NightlyWorkload(
-            context,
-            writers,
-            readers,
-            interfaceOptions.openReaders(context, readers),
-            importedTables,
-            getDirectorySizes(),
-            getRates(getListingRates().get(0)).getChangingDirectoryCount());
+    int changingDirectoryCount = getRates(getListingRates().get(0)).getChangingDirectoryCount();
+    JobWorkload workload =
+        defaults == NightlyProfile.PARTITIONS
+            ? new PartitionWorkload(
+                context,
+                writers,
+                readers,
+                importedTables,
+                (int) getPreloadedFileCount(),
+                changingDirectoryCount,
+                !noLargeQueries)
+            : new NightlyWorkload(
+                context,
+                writers,
+                readers,
+                interfaceOptions.openReaders(context, readers),
+                importedTables,
+                getDirectorySizes(),
+                changingDirectoryCount);
     context.putFigure("load_factor", loadFactor);
     String root = JobParents.getAuthoritativeRoot(generator);
     CommitProbe.Anomalies direct = CommitProbe.runOnStore(context);
     CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);
-    context.putFigure("direct_reader_wrong_listing_count", direct.wrongListingCount);
-    ViolationException.checkAnswer(
-        "Wrong listings and stale reads right after a change",
-        0,
-        guarded.wrongListingCount + guarded.staleReadCount);
-    if (direct.wrongListingCount == 0 && !hasExternalStore()) {
-      throw new ViolationException(
-          Violation.Kind.INCONCLUSIVE, "A direct reader saw no anomaly, so the store did not lag");
-    }
+    CommitProbe.checkAnomalies(context, direct, guarded, !hasExternalStore());
 
     workload.preload(generator.getShare((int) getPreloadedFileCount()));
     if (defaults != NightlyProfile.SMALL && !noPreloadWait) {
       // So that the files which the measurement deletes are at their natural keys.
-      context.waitForEmptyBacklog(root);
+      workload.waitForPreloadCopies();
     }
     importedTables.waitForImport();
     NightlyMeasurement last =
         measureRates(
             context,
             workload,
-            defaults == NightlyProfile.PRODUCTION
+            defaults.hasProductionConditions()
                 ? checkProductionSetup(context, importedTables, writers, readers)
                 : Map.of());
     if (paused.isPresent()) {
@@ -296,19 +342,42 @@ public class NightlyCommand extends ScenarioCommand {
       ClientPool readers)
       throws IOException {
     NightlyProfile required = NightlyProfile.PRODUCTION;
-    Settings store = context.getProcesses(ProcessRole.STORE).get(0).getSettings();
-    Settings node = context.getIndexNode(0).getSettings();
     long writtenCount = context.getCount(NightlyWorkload.PRELOADED_FILE_COUNT);
     Map<String, Boolean> results = new LinkedHashMap<>();
-    results.put("tls", node.get(TlsSettings.CERTIFICATE).isPresent());
+    results.put(
+        "tls", !context.getEnvironment().getOrDefault("LISTGUARD_CA_CERTIFICATE", "").isEmpty());
     results.put(
         "client_defaults",
         Stream.of(writers, readers)
             .allMatch(pool -> pool.getPolicy().equals(ClientPool.CallPolicy.CLIENT_DEFAULTS)));
+    if (!generator.existingCluster) {
+      results.putAll(checkClusterSettings(context));
+    }
     results.put(
+        "index_size",
+        writtenCount >= scaleCount(required.fileCount) / generator.count
+            && writtenCount + importedTables.getFileCount()
+                >= scaleCount(required.fileCount + required.getImportedFileCount())
+                    / generator.count);
+    results.put(
+        "workload",
+        writers.getClientCount() >= required.writerCount / generator.count
+            && readers.getClientCount() >= required.writerCount / 3 / generator.count
+            && getDirectorySizes().equals(required.getDirectorySizes()));
+    results.put(
+        "duration",
+        getWarmUpTime().compareTo(required.warmUp) >= 0
+            && getMeasuredTime().compareTo(required.duration) >= 0);
+    return results;
+  }
+
+  private Map<String, Boolean> checkClusterSettings(ScenarioContext context) throws IOException {
+    NightlyProfile required = NightlyProfile.PRODUCTION;
+    Settings store = context.getProcesses(ProcessRole.STORE).get(0).getSettings();
+    Settings node = context.getIndexNode(0).getSettings();
+    return ImmutableMap.of(
         "store_latency",
-        store.get(SimulatorSettings.LATENCY).compareTo(required.getStoreLatency()) >= 0);
-    results.put(
+        store.get(SimulatorSettings.LATENCY).compareTo(required.getStoreLatency()) >= 0,
         "default_settings",
         context.getMaxLag().equals(required.lag)
             && !hasIndexOverrides()
@@ -316,26 +385,10 @@ public class NightlyCommand extends ScenarioCommand {
                     SimulatorSettings.LIST_LAG,
                     SimulatorSettings.DELETE_LAG,
                     SimulatorSettings.OVERWRITE_LAG)
-                .allMatch(lag -> store.get(lag).equals(required.lag)));
-    results.put(
+                .allMatch(lag -> store.get(lag).equals(required.lag)),
         "clock_margin",
         node.get(ReconcilerConfig.CLOCK_MARGIN)
             .equals(Settings.DEFAULTS.get(ReconcilerConfig.CLOCK_MARGIN)));
-    results.put(
-        "index_size",
-        writtenCount >= scaleCount(required.fileCount)
-            && writtenCount + importedTables.getFileCount()
-                >= scaleCount(required.fileCount + required.getImportedFileCount()));
-    results.put(
-        "workload",
-        writers.getClientCount() >= required.writerCount
-            && readers.getClientCount() >= required.writerCount / 3
-            && getDirectorySizes().equals(required.getDirectorySizes()));
-    results.put(
-        "duration",
-        getWarmUpTime().compareTo(required.warmUp) >= 0
-            && getMeasuredTime().compareTo(required.duration) >= 0);
-    return results;
   }
 
   private long scaleCount(long count) {
@@ -396,7 +449,7 @@ public class NightlyCommand extends ScenarioCommand {
   }
 
   private NightlyMeasurement measureRates(
-      ScenarioContext context, NightlyWorkload workload, Map<String, Boolean> setupResults)
+      ScenarioContext context, JobWorkload workload, Map<String, Boolean> setupResults)
       throws IOException {
     List<Integer> rates = getListingRates();
     NightlyMeasurement measurement =
@@ -425,10 +478,25 @@ public class NightlyCommand extends ScenarioCommand {
     context.logProgress("measuring for " + Units.formatDuration(getMeasuredTime()));
     Map<String, Number> figures = measurement.run(getMeasuredTime());
     var conditions = new NightlyConditions(figures);
-    if (getProfile() == NightlyProfile.PRODUCTION) {
-      conditions.checkProductionLoad(
-          getProfile().getRates(listingRate).multiplyBy(loadFactor).getShare(generator),
-          getMeasuredTime().toNanos() / 1e9);
+    long measuredNanos = getMeasuredTime().toNanos();
+    NightlyRates required =
+        getProfile()
+            .getRates(listingRate)
+            .multiplyBy(
+                loadFactor
+                    * measurement
+                        .workload()
+                        .getLatencies()
+                        .getSchedule()
+                        .getMeanFactor(measuredNanos))
+            .getShare(generator);
+    if (getProfile() == NightlyProfile.PARTITIONS) {
+      double queryRate = PartitionWorkload.QUERY_SHARE * required.listings();
+      conditions.checkQueries(queryRate, measuredNanos / 1e9);
+      required = required.withListings(required.listings() - queryRate);
+    }
+    if (getProfile().hasProductionConditions()) {
+      conditions.checkProductionLoad(required, measuredNanos / 1e9);
     }
     conditions.addResults(setupResults);
     conditions.addFigures();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Judges the figures of one measurement. docs/internals/benchmarks.md lists the conditions. */
 final class NightlyConditions {
@@ -24,6 +25,18 @@ final class NightlyConditions {
     results.put("natural_keys", getFigure("deleted_at_natural_key_percent") >= 90);
   }
 
+  /** Checks the further conditions of {@code bench directories}. */
+  void checkDirectoryLoad(double taskRate, double seconds) {
+    results.put("mkdir_latency", getFigure("mkdir_p99_ms") <= 100);
+    results.put("rename_latency", getFigure("rename_p99_ms") <= 100);
+    results.put("rates", isRateAchieved("tasks", taskRate, 1, seconds));
+    checkBacklog();
+  }
+
+  private void checkBacklog() {
+    results.put("level_backlog", getFigure("backlog_rise_percent") <= MAX_BACKLOG_RISE_PERCENT);
+  }
+
   /** Checks the further measured conditions of {@code production}. */
   void checkProductionLoad(NightlyRates required, double seconds) {
     results.put("cold_listing_latency", areListingsWithinLimits("cold"));
@@ -41,7 +54,30 @@ final class NightlyConditions {
             && isRateAchieved("opens", required.opens(), 1, seconds)
             && isRateAchieved("merged_listings", required.mergedListings(), 1, seconds)
             && isRateAchieved("cold_listings", required.coldListings(), 1, seconds));
-    results.put("level_backlog", getFigure("backlog_rise_percent") <= MAX_BACKLOG_RISE_PERCENT);
+    checkBacklog();
+  }
+
+  /**
+   * Checks the conditions that {@code partitions} adds, for queries of {@code directoryRate}
+   * directories a second.
+   */
+  void checkQueries(double directoryRate, double seconds) {
+    results.put(
+        "query_latency",
+        Stream.of("recursive", "glob")
+            .allMatch(
+                kind ->
+                    Stream.of(100, 1000, 10_000)
+                        .allMatch(size -> getFigure(kind + "_query_" + size + "_p99_ms") <= 500)));
+    // A third of the directories are in queries of 10,000, which dominate the variance.
+    double directoriesPerArrival = 10_000 / 3.0;
+    results.put(
+        "query_rate",
+        isRateAchieved(
+            "queried_directories",
+            directoryRate / directoriesPerArrival,
+            directoriesPerArrival,
+            seconds));
   }
 
   void addResults(Map<String, Boolean> furtherResults) {
@@ -79,7 +115,7 @@ final class NightlyConditions {
 
   /** Allows 1%, and four standard deviations of the number of Poisson arrivals. */
   private boolean isRateAchieved(
-      String name, double arrivalsPerSecond, int callsPerArrival, double seconds) {
+      String name, double arrivalsPerSecond, double callsPerArrival, double seconds) {
     double expectedCount = arrivalsPerSecond * seconds;
     return getFigure(name + "_per_second") * seconds / callsPerArrival
         >= 0.99 * expectedCount - 4 * Math.sqrt(expectedCount);

@@ -7,27 +7,38 @@ import io.listguard.server.NodeSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Runs the workload at fixed rates for a fixed time, and computes its figures. */
-record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, NightlyRates rates) {
+record NightlyMeasurement(
+    ScenarioContext context,
+    MeasuredWorkload workload,
+    Supplier<List<MeasuredWorkload.Arrivals>> arrivals) {
   private static final int BACKLOG_SAMPLE_SECONDS = 10;
 
-  private static final Map<String, Integer> READS_PER_CALL =
-      Map.of("listing_pair", 2, "lookup", 1, "open", 1, "merged_listing", 1, "cold_listing", 1);
+  /** These record their latencies by size class. */
+  private static final Set<String> CLASSIFIED_STREAMS =
+      Set.of("listing_pair", "cold_listing", "query");
 
   /** An arrival is dropped if this many seconds of arrivals are in flight. */
   private static final int MAX_PENDING_SECONDS = 6;
 
+  NightlyMeasurement(ScenarioContext context, JobWorkload workload, NightlyRates rates) {
+    this(context, workload, () -> workload.listArrivals(rates));
+  }
+
   /** Returns the figures. */
   Map<String, Number> run(Duration duration) throws IOException {
     context.getBarrier().waitForAll();
-    workload.latencies.takeInterval();
 
     var backlog = new BacklogTrend();
     backlog.addSample(0, context.getInspector().countPendingItems());
@@ -36,8 +47,10 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Nig
     long skippedBefore = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT);
     long retiredBefore = context.getCount(JobPipeline.RETIRED_AT_NATURAL_KEY_COUNT);
     long retiredEarlyBefore = context.getCount(JobPipeline.RETIRED_AT_OTHER_KEY_COUNT);
+    List<MeasuredWorkload.Arrivals> streams = arrivals.get();
+    workload.getLatencies().takeInterval();
     long startNanos = System.nanoTime();
-    Map<String, OpenLoop> loops = startLoops();
+    Map<String, OpenLoop> loops = startLoops(streams);
     sampleBacklog(backlog, startNanos, duration);
     loops.values().forEach(OpenLoop::stopArrivals);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -46,34 +59,30 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Nig
 
     Map<String, Number> figures = new LinkedHashMap<>();
     long droppedCount = context.getCount(NightlyWorkload.SKIPPED_DELETE_COUNT) - skippedBefore;
-    long readCount = 0;
-    long callCount = 0;
-    for (Map.Entry<String, OpenLoop> loop : loops.entrySet()) {
-      OpenLoop.Result result = loop.getValue().stop();
+    double readCount = 0;
+    double callCount = 0;
+    for (MeasuredWorkload.Arrivals stream : streams) {
+      OpenLoop.Result result = Objects.requireNonNull(loops.get(stream.name())).stop();
       droppedCount += result.droppedCount();
-      callCount +=
-          READS_PER_CALL.getOrDefault(loop.getKey(), 1) * result.latencyMicros().getTotalCount();
-      readCount +=
-          READS_PER_CALL.getOrDefault(loop.getKey(), 0) * result.latencyMicros().getTotalCount();
-      if (!loop.getKey().equals("listing_pair")) {
-        figures.put(
-            loop.getKey() + "s_per_second", result.latencyMicros().getTotalCount() / seconds);
-      }
-      // These two record their latencies by size class.
-      if (!loop.getKey().equals("listing_pair") && !loop.getKey().equals("cold_listing")) {
-        figures.put(loop.getKey() + "_p99_ms", result.getP99Millis());
-        figures.put(loop.getKey() + "_max_ms", result.latencyMicros().getMaxValue() / 1e3);
-      }
+      readCount += stream.readCount() * result.getCompletedCount();
+      callCount += Math.max(1, stream.readCount()) * result.getCompletedCount();
+      addStreamFigures(figures, stream.name(), result, seconds);
     }
     addLatencyFigures(figures, seconds);
     totals.forEach(
         (name, total) ->
-            figures.put(name, (total - totalsBefore.getOrDefault(name, 0.0)) / seconds));
+            figures.merge(
+                name,
+                (total - totalsBefore.getOrDefault(name, 0.0)) / seconds,
+                (first, second) -> first.doubleValue() + second.doubleValue()));
     figures.put("calls_per_second", callCount / seconds);
     if (metrics.isPresent() && metricsBefore.isPresent()) {
       PeerTraffic.parseMetrics(metrics.get().text())
           .addFigures(
-              figures, PeerTraffic.parseMetrics(metricsBefore.get().text()), seconds, readCount);
+              figures,
+              PeerTraffic.parseMetrics(metricsBefore.get().text()),
+              seconds,
+              (long) readCount);
       int replicaCount = context.getIndexNode(0).getSettings().get(NodeSettings.REPLICA_COUNT);
       Map<String, Double> nodeTotalsBefore = metricsBefore.get().getTotals(replicaCount);
       metrics
@@ -109,10 +118,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Nig
       throws IOException {
     var nextSampleSeconds = new AtomicLong(BACKLOG_SAMPLE_SECONDS);
     context.waitUntil(
-        Units.formatDuration(duration)
-            + " at "
-            + Math.round(rates.listings())
-            + " listings/s have passed",
+        Units.formatDuration(duration) + " of load have passed",
         () -> {
           long elapsedNanos = System.nanoTime() - startNanos;
           if (elapsedNanos > duration.toNanos()) {
@@ -126,58 +132,47 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Nig
         });
   }
 
-  Map<String, OpenLoop> startLoops() {
+  Map<String, OpenLoop> startLoops(List<MeasuredWorkload.Arrivals> streams) {
     Map<String, OpenLoop> loops = new LinkedHashMap<>();
-    loops.put(
-        "listing_pair",
-        startLoop(
-            rates.listings() / 2.0,
-            (number, scheduledNanos) -> workload.listTwice(scheduledNanos)));
-    loops.put(
-        "lookup",
-        startLoop(rates.lookups(), (number, scheduledNanos) -> workload.lookUpFile(number)));
-    loops.put(
-        "create", startLoop(rates.creates(), (number, scheduledNanos) -> workload.createFile()));
-    loops.put(
-        "delete", startLoop(rates.deletes(), (number, scheduledNanos) -> workload.deleteFile()));
-    loops.put("open", startLoop(rates.opens(), (number, scheduledNanos) -> workload.readFile()));
-    loops.put(
-        "merged_listing",
-        startLoop(
-            rates.mergedListings(), (number, scheduledNanos) -> workload.listMergedParent(number)));
-    loops.put(
-        "directory_change",
-        startLoop(
-            rates.directoryChanges(),
-            (number, scheduledNanos) -> workload.changeDirectory(number)));
-    if (workload.hasImportedTables()) {
+    for (MeasuredWorkload.Arrivals stream : streams) {
       loops.put(
-          "cold_listing",
-          startLoop(
-              rates.coldListings(),
-              (number, scheduledNanos) -> workload.listImportedDirectory(scheduledNanos)));
+          stream.name(),
+          new OpenLoop(
+              context,
+              context.getClientLoops().getLoops(),
+              workload.getLatencies().getSchedule(),
+              stream.perSecond(),
+              (int) (stream.perSecond() * MAX_PENDING_SECONDS) + 10,
+              stream.call()));
     }
     return loops;
   }
 
-  private OpenLoop startLoop(double callsPerSecond, OpenLoop.Call call) {
-    return new OpenLoop(
-        context,
-        context.getClientLoops().getLoops(),
-        callsPerSecond,
-        (int) (callsPerSecond * MAX_PENDING_SECONDS) + 10,
-        call);
+  private static void addStreamFigures(
+      Map<String, Number> figures, String name, OpenLoop.Result result, double seconds) {
+    if (!name.equals("listing_pair") && !name.equals("query")) {
+      figures.put(name + "s_per_second", result.getCompletedCount() / seconds);
+    }
+    if (!CLASSIFIED_STREAMS.contains(name)) {
+      figures.put(name + "_p99_ms", result.getP99Millis());
+      figures.put(name + "_max_ms", result.latencyMicros().getMaxValue() / 1e3);
+      if (result.burstLatencyMicros().getTotalCount() > 0) {
+        figures.put(
+            "burst_" + name + "_p99_ms",
+            result.burstLatencyMicros().getValueAtPercentile(99) / 1e3);
+      }
+    }
   }
 
   private void addLatencyFigures(Map<String, Number> figures, double seconds) {
     long listingCount = 0;
     long maxMicros = 0;
-    for (Map.Entry<String, Histogram> entry : workload.latencies.takeInterval().entrySet()) {
+    for (Map.Entry<String, Histogram> entry : workload.getLatencies().takeInterval().entrySet()) {
       String name = entry.getKey();
       figures.put(name + "_count", entry.getValue().getTotalCount());
       figures.put(name + "_p50_ms", entry.getValue().getValueAtPercentile(50) / 1e3);
       figures.put(name + "_p99_ms", entry.getValue().getValueAtPercentile(99) / 1e3);
-      if (name.contains("listing") && !name.startsWith(ImportedTables.LATENCY_PREFIX)) {
+      if (name.contains("listing") && !name.contains(ImportedTables.LATENCY_PREFIX)) {
         listingCount += entry.getValue().getTotalCount();
         maxMicros = Math.max(maxMicros, entry.getValue().getMaxValue());
       } else {
@@ -191,9 +186,7 @@ record NightlyMeasurement(ScenarioContext context, NightlyWorkload workload, Nig
 
   /** Returns growing totals, each under the name of its rate. */
   private Map<String, Double> readTotals() throws IOException {
-    Map<String, Double> totals = new LinkedHashMap<>();
-    totals.put("entries_per_second", workload.listedEntryCount.doubleValue());
-    totals.put("first_listing_bytes_per_second", workload.firstListingByteCount.doubleValue());
+    Map<String, Double> totals = new LinkedHashMap<>(workload.readTotals());
     context.getCpuSeconds().forEach((role, seconds) -> totals.put(role + "_cpu_cores", seconds));
     context
         .getStoreRequestCounts()

@@ -9,6 +9,7 @@ enum NightlyProfile {
   FULL(40_000_000, 90, 300, 600, 5000, 6000),
   ONE_MACHINE(5_000_000, 90, 300, 300, 5000, 6000),
   PRODUCTION(5_000_000, 90, 300, 600, 5000, 6000),
+  PARTITIONS(5_000_000, 90, 300, 600, 5000, 6000),
   TUNING(1_000_000, 5, 30, 60, 5000, 6000),
   SMALL(8000, 5, 0, 30, 200, 60);
 
@@ -50,17 +51,21 @@ enum NightlyProfile {
         NightlyRates.DIRECTORY_CHANGES_PER_SECOND);
   }
 
+  boolean hasProductionConditions() {
+    return this == PRODUCTION || this == PARTITIONS;
+  }
+
   long getImportedFileCount() {
-    return this == PRODUCTION ? 35_000_000 : 0;
+    return hasProductionConditions() ? 35_000_000 : 0;
   }
 
   /** Returns the median, and the mean, of the store's delay. */
   Duration getStoreLatency() {
-    return Duration.ofMillis(this == PRODUCTION ? 20 : 0);
+    return Duration.ofMillis(hasProductionConditions() ? 20 : 0);
   }
 
   ClientPool.CallPolicy getCallPolicy() {
-    return this == PRODUCTION
+    return hasProductionConditions()
         ? ClientPool.CallPolicy.CLIENT_DEFAULTS
         : ClientPool.CallPolicy.RETRYING;
   }

@@ -27,6 +27,18 @@ record NightlyRates(
         factor * directoryChanges);
   }
 
+  NightlyRates withListings(double listingRate) {
+    return new NightlyRates(
+        listingRate,
+        lookups,
+        creates,
+        deletes,
+        opens,
+        mergedListings,
+        coldListings,
+        directoryChanges);
+  }
+
   /** Returns one generator's rates. Each has its own changing directories, at their full rate. */
   NightlyRates getShare(LoadGenerator generator) {
     NightlyRates share = multiplyBy(1.0 / generator.count);

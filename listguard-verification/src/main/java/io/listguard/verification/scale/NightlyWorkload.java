@@ -1,11 +1,14 @@
 package io.listguard.verification.scale;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,7 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The calls of the nightly commit-and-list cycle. Each checks its answer. */
-final class NightlyWorkload {
+final class NightlyWorkload implements JobWorkload {
   static final String SKIPPED_DELETE_COUNT = "skipped_delete_count";
   static final String PRELOADED_FILE_COUNT = "preloaded_file_count";
 
@@ -23,7 +26,7 @@ final class NightlyWorkload {
   private static final double[] FILE_SHARES = {0.005, 0.045, 0.15, 0.3, 0.5};
 
   private static final double[] LISTING_SHARES = {0.4, 0.35, 0.18, 0.05, 0.02};
-  private static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
+  static final Duration REPEAT_DELAY = Duration.ofSeconds(1);
 
   static final int SIZE_CLASS_COUNT = FILE_SHARES.length;
 
@@ -34,9 +37,9 @@ final class NightlyWorkload {
       JobPipeline jobs,
       List<ChangingDirectory> changing) {}
 
-  final Latencies latencies = new Latencies();
+  final Latencies latencies = new Latencies(RateSchedule.STEADY);
   final LongAdder listedEntryCount = new LongAdder();
-  final LongAdder firstListingByteCount = new LongAdder();
+  private final LongAdder firstListingByteCount = new LongAdder();
 
   private final ScenarioContext context;
   private final ClientPool writers;
@@ -77,8 +80,50 @@ final class NightlyWorkload {
     }
   }
 
-  /** Commits about {@code fileCount} files, and at least two jobs of each size. */
-  void preload(int fileCount) throws ListGuardException {
+  @Override
+  public Latencies getLatencies() {
+    return latencies;
+  }
+
+  @Override
+  public List<Arrivals> listArrivals(NightlyRates rates) {
+    List<Arrivals> streams =
+        Lists.newArrayList(
+            new Arrivals(
+                "listing_pair", rates.listings() / 2, 2, (number, nanos) -> listTwice(nanos)),
+            new Arrivals("lookup", rates.lookups(), 1, (number, nanos) -> lookUpFile(number)),
+            new Arrivals("create", rates.creates(), 0, (number, nanos) -> createFile()),
+            new Arrivals("delete", rates.deletes(), 0, (number, nanos) -> deleteFile()),
+            new Arrivals("open", rates.opens(), 1, (number, nanos) -> readFile()),
+            new Arrivals(
+                "merged_listing",
+                rates.mergedListings(),
+                1,
+                (number, nanos) -> listMergedParent(number)),
+            new Arrivals(
+                "directory_change",
+                rates.directoryChanges(),
+                0,
+                (number, nanos) -> changeDirectory(number)));
+    streams.addAll(importedTables.listArrivals(rates, readers, latencies));
+    return streams;
+  }
+
+  @Override
+  public Map<String, Double> readTotals() {
+    return ImmutableMap.of(
+        "entries_per_second", listedEntryCount.doubleValue(),
+        "first_listing_bytes_per_second", firstListingByteCount.doubleValue());
+  }
+
+  @Override
+  public void waitForPreloadCopies() throws IOException {
+    context.waitForEmptyBacklog(JobParents.getAuthoritativeRoot(context.getGenerator()));
+  }
+
+  /** Commits at least two jobs of each size. */
+  @Override
+  public void preload(int fileCount) throws ListGuardException {
     parents.createDirectories(context);
     for (int index = 0; index < SIZE_CLASS_COUNT; index++) {
       SizeClass sizeClass = sizeClasses.get(index);
@@ -128,14 +173,6 @@ final class NightlyWorkload {
 
   CompletableFuture<Void> listMergedParent(int number) {
     return parents.checkMergedListing(readers, number);
-  }
-
-  boolean hasImportedTables() {
-    return importedTables.getFileCount() > 0;
-  }
-
-  CompletableFuture<Void> listImportedDirectory(long scheduledNanos) {
-    return importedTables.checkListing(readers.takeNextClient(), latencies, scheduledNanos);
   }
 
   /** Lists a directory from a client with no state for it, and again a second later. */
@@ -216,8 +253,8 @@ final class NightlyWorkload {
             });
   }
 
-  /** Stops the writers, waits until nothing is pending, and checks the bucket and the listings. */
-  void checkConvergence() throws IOException {
+  @Override
+  public void checkConvergence() throws IOException {
     sizeClasses.forEach(sizeClass -> sizeClass.jobs.abortUnfinishedJob().join());
     writers.close();
     long startNanos = System.nanoTime();

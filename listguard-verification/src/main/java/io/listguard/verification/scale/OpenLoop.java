@@ -17,8 +17,19 @@ import org.HdrHistogram.Histogram;
 
 /** Starts calls at Poisson arrival times, and measures each latency from the scheduled start. */
 final class OpenLoop {
-  /** {@code droppedCount} arrivals found every caller busy. They count as infinitely slow. */
-  record Result(Histogram latencyMicros, long droppedCount, double callsPerSecond) {
+  /**
+   * {@code droppedCount} arrivals found every caller busy. They count as infinitely slow. The calls
+   * that the {@link RateSchedule} exempts are only in {@code burstLatencyMicros}.
+   */
+  record Result(
+      Histogram latencyMicros,
+      Histogram burstLatencyMicros,
+      long droppedCount,
+      double callsPerSecond) {
+    long getCompletedCount() {
+      return latencyMicros.getTotalCount() + burstLatencyMicros.getTotalCount();
+    }
+
     double getP99Millis() {
       long completedCount = latencyMicros.getTotalCount();
       double percentile = 99.0 * (completedCount + droppedCount) / completedCount;
@@ -42,6 +53,8 @@ final class OpenLoop {
   private final int callerCount;
   private final Semaphore idleCallers;
   private final Histogram latencyMicros = new ConcurrentHistogram(3);
+  private final Histogram burstLatencyMicros = new ConcurrentHistogram(3);
+  private final RateSchedule schedule;
   private final long startNanos = System.nanoTime();
   private final long minDelayNanos;
   private final Call call;
@@ -60,6 +73,7 @@ final class OpenLoop {
         context,
         List.of(createThread()),
         OWN_THREAD_MIN_DELAY_NANOS,
+        RateSchedule.STEADY,
         callsPerSecond,
         callerCount,
         (number, scheduledNanos) -> call.apply(number));
@@ -69,20 +83,23 @@ final class OpenLoop {
   OpenLoop(
       ScenarioContext context,
       List<? extends ScheduledExecutorService> threads,
+      RateSchedule schedule,
       double callsPerSecond,
       int callerCount,
       Call call) {
-    this(context, threads, /* minDelayNanos= */ 0, callsPerSecond, callerCount, call);
+    this(context, threads, /* minDelayNanos= */ 0, schedule, callsPerSecond, callerCount, call);
   }
 
   private OpenLoop(
       ScenarioContext context,
       List<? extends ScheduledExecutorService> threads,
       long minDelayNanos,
+      RateSchedule schedule,
       double callsPerSecond,
       int callerCount,
       Call call) {
     this.context = context;
+    this.schedule = schedule;
     this.minDelayNanos = minDelayNanos;
     this.callerCount = callerCount;
     this.call = call;
@@ -118,7 +135,11 @@ final class OpenLoop {
     }
 
     void drawNextArrival() {
-      nextNanos += (long) (ThreadLocalRandom.current().nextExponential() * 1e9 / callsPerSecond);
+      nextNanos +=
+          (long)
+              (ThreadLocalRandom.current().nextExponential()
+                  * 1e9
+                  / (callsPerSecond * schedule.getFactor(nextNanos - startNanos)));
     }
 
     /** Starts the calls that were due on entry, so that the thread's other work goes on. */
@@ -147,17 +168,18 @@ final class OpenLoop {
       droppedCount.increment();
       return;
     }
+    Histogram histogram =
+        schedule.isExempt(scheduledNanos - startNanos) ? burstLatencyMicros : latencyMicros;
     context.startCall(
         number ->
             call.start(number, scheduledNanos)
-                .thenRun(
-                    () -> latencyMicros.recordValue((System.nanoTime() - scheduledNanos) / 1000)),
+                .thenRun(() -> histogram.recordValue((System.nanoTime() - scheduledNanos) / 1000)),
         callCount.getAndIncrement(),
         idleCallers);
   }
 
   long getCompletedCount() {
-    return latencyMicros.getTotalCount();
+    return latencyMicros.getTotalCount() + burstLatencyMicros.getTotalCount();
   }
 
   void stopArrivals() {
@@ -172,7 +194,8 @@ final class OpenLoop {
     context.acquirePermits(idleCallers, callerCount);
     return new Result(
         latencyMicros,
+        burstLatencyMicros,
         droppedCount.sum(),
-        latencyMicros.getTotalCount() * 1e9 / (System.nanoTime() - startNanos));
+        getCompletedCount() * 1e9 / (System.nanoTime() - startNanos));
   }
 }

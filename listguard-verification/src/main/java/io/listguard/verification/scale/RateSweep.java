@@ -81,7 +81,11 @@ record RateSweep(ScenarioContext context, Duration warmUp, Duration duration) {
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     var total =
-        new OpenLoop.Result(latencyMicros, droppedCount, latencyMicros.getTotalCount() / seconds);
+        new OpenLoop.Result(
+            latencyMicros,
+            /* burstLatencyMicros= */ new Histogram(3),
+            droppedCount,
+            latencyMicros.getTotalCount() / seconds);
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("per_second", total.callsPerSecond());
     figures.put("p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);

@@ -102,6 +102,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return Duration.ZERO;
   }
 
+  /** Returns the most event loops that the clients use, if the machine has as many cores. */
+  int getClientThreadCount() {
+    return 8;
+  }
+
   boolean needsGateway() {
     return false;
   }
@@ -227,7 +232,14 @@ abstract class ScenarioCommand implements Callable<Integer> {
     PrintWriter progress = command.commandLine().getErr();
     try (var context =
         new ScenarioContext(
-            cluster, peerProxy, getGenerator(), getLag(), timeout, getPollInterval(), progress)) {
+            cluster,
+            peerProxy,
+            getGenerator(),
+            getLag(),
+            timeout,
+            getPollInterval(),
+            getClientThreadCount(),
+            progress)) {
       Optional<Violation> violation = findViolation(context);
       if (violation.isPresent()) {
         context.logProgress("VIOLATION " + violation.get());

@@ -94,6 +94,7 @@ final class ScenarioContext implements Closeable {
       Duration maxLag,
       Duration waitTimeout,
       Duration pollInterval,
+      int clientThreadCount,
       PrintWriter progress)
       throws IOException {
     this.cluster = cluster;
@@ -109,7 +110,7 @@ final class ScenarioContext implements Closeable {
         cluster == null || cluster.getProcesses(ProcessRole.STORE).isEmpty()
             ? null
             : cluster.connectSimulator();
-    clientLoops = new ClientLoops(environment, pollInterval);
+    clientLoops = new ClientLoops(environment, pollInterval, clientThreadCount);
     resources.register(scheduler::close);
     resources.register(clientLoops::close);
     resources.register(inspector::close);

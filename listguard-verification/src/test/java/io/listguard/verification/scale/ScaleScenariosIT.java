@@ -145,6 +145,30 @@ class ScaleScenariosIT {
   }
 
   @Test
+  void shortPartitionsRunConvergesAndCatchesDirectReader() {
+    String arguments =
+        "nightly --profile=partitions --load-factor=0.02 --max-lag=2s --files=150000 --imported-files=0"
+            + " --writers=20 --readers=4 --warm-up=0s --duration=10s --set=cluster.partitions=2"
+            + " --no-large-queries --await-converged";
+    runCommand(new BenchCommand(), arguments.split(" "))
+        .assertPassed(
+            "direct_reader_wrong_query_count 1",
+            "authoritative_commit_p99_ms",
+            "delete_call_p99_ms",
+            "first_listing_8_p99_ms",
+            "convergence_seconds",
+            "condition_query_latency_met",
+            "conditions_met 0");
+  }
+
+  @Test
+  void directoriesBenchmarkPasses() {
+    runCommand(new BenchCommand(), "directories", "--set=cluster.partitions=2", "--await-converged")
+        .assertPassed(
+            "mkdir_p99_ms", "rename_p99_ms", "retired_file_at_", "condition_level_backlog_met");
+  }
+
+  @Test
   void nightlyCycleListsThroughHadoop() {
     runShortCycle(
             "--interface=hadoop", "--hadoop-classpath=" + System.getProperty("java.class.path"))
