@@ -28,6 +28,7 @@ class ArchitectureTest {
           "server.replication",
           "server.index.format",
           "server.index.packed",
+          "server.index.slots",
           "server.index.migration",
           "server.index.common",
           "server.index.sequencer",

@@ -20,6 +20,7 @@ import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.index.TransactionService;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.TransactionConfig;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.listing.ListingService;
 import io.listguard.server.namespace.NamespaceService;
@@ -120,7 +121,11 @@ public final class IndexServices implements AutoCloseable {
         settings.get(NodeSettings.PARTITION_COUNT),
         settings.get(NodeSettings.HISTORY_RETENTION),
         settings.get(NodeSettings.SPLIT_THRESHOLD),
-        settings.get(NodeSettings.SPLIT_FAN_OUT));
+        settings.get(NodeSettings.SPLIT_FAN_OUT),
+        new SlotStoreConfig(
+            settings.get(NodeSettings.BLOCK_SLOT_COUNT),
+            settings.get(NodeSettings.WRITE_BACK_DELAY),
+            SlotStoreConfig.getDefaultCacheBytes(settings.get(NodeSettings.PARTITION_COUNT))));
   }
 
   private void registerPartitionMetrics(MeterRegistry metrics, int partition) {

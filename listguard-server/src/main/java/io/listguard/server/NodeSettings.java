@@ -12,6 +12,7 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.rpc.RpcLimits;
 import io.listguard.protocol.rpc.TlsSettings;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.listing.ListingConfig;
 import io.listguard.server.replication.ReplicationSettings;
 import java.nio.file.Path;
@@ -100,6 +101,18 @@ public final class NodeSettings {
           1,
           1_000_000,
           "The number of entries and tombstones above which a directory splits.");
+  public static final Setting<Integer> BLOCK_SLOT_COUNT =
+      Setting.ofInt(
+          "index.block-slots",
+          SlotStoreConfig.DEFAULT_BLOCK_SLOT_COUNT,
+          2,
+          1024,
+          "The most entries or tombstones in one stored block.");
+  public static final Setting<Duration> WRITE_BACK_DELAY =
+      Setting.ofDuration(
+          "index.write-back-delay",
+          "1m",
+          "How long writes stay only in the history and in memory before they are merged into blocks.");
   public static final Setting<Integer> SPLIT_FAN_OUT =
       Setting.ofInt(
           "index.split-fan-out",
@@ -148,6 +161,7 @@ public final class NodeSettings {
           .add(LAG_BOUND, LONGEST_REQUEST)
           .addAll(ReplicationSettings.ALL)
           .add(HISTORY_RETENTION, SPLIT_THRESHOLD, SPLIT_FAN_OUT)
+          .add(BLOCK_SLOT_COUNT, WRITE_BACK_DELAY)
           .addAll(ListingConfig.SETTINGS)
           .addAll(ReconcilerConfig.SETTINGS)
           .add(MAX_CONNECTIONS, MAX_REQUEST_SIZE)

@@ -198,6 +198,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               timestamps,
               splitter,
               batchPacer,
+              config.slots(),
               committer::planOperation);
       partitionLeaders.put(partition, leader);
       Periodic.ignoreResult(end.thenRun(() -> partitionLeaders.remove(partition, leader)));

@@ -12,14 +12,17 @@ import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.Rows;
+import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.RowQuery;
+import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
@@ -31,6 +34,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +79,12 @@ public final class BacklogSampler {
     if (latest == null
         || latest.isCompletedExceptionally()
         || (latest.isDone() && scheduler.nanoTime() - expiryNanos >= 0)) {
+      var readRowCount = new AtomicLong();
       latest =
           findRenamedDirectories()
               .thenCompose(directories -> Futures.mapAll(directories, this::measureRename))
               .thenCombine(
-                  findDroppedDirectories().thenCompose(this::countTombstones),
+                  countTombstones(readRowCount),
                   (renames, survey) -> {
                     renames.stream()
                         .filter(
@@ -88,7 +93,7 @@ public final class BacklogSampler {
                                     || rename.getMovedFileCount() < rename.getFileCount())
                         .forEach(survey::addRenames);
                     long rowCount =
-                        survey.getTombstoneCount()
+                        readRowCount.get()
                             + renames.stream().mapToLong(PendingRename::getFileCount).sum();
                     expiryNanos = scheduler.nanoTime() + rowCount * REUSE_NANOS_PER_ROW;
                     return survey.build();
@@ -97,36 +102,51 @@ public final class BacklogSampler {
     return latest.copy();
   }
 
-  /** Their slots remain only for older snapshots. */
-  private CompletableFuture<Set<Long>> findDroppedDirectories() {
-    Set<Long> ids = new HashSet<>();
-    return rowFinder
-        .scanRows(
-            rowKeys.getPartitions(),
-            Table.DROPPED_SHARD.newKey(),
-            rows -> {
-              rows.forEach(row -> ids.add(Rows.getNumber(row.address().key(), 1)));
-              return completedFuture(ids.size() < MAX_COUNT);
-            })
-        .thenApply(unused -> ids);
+  /** A shard with tombstones has a block of them, or pending writes. Its header counts them. */
+  private CompletableFuture<WorkSurvey.Builder> countTombstones(AtomicLong readRowCount) {
+    var survey = WorkSurvey.newBuilder();
+    Set<RowAddress> countedHeaders = new HashSet<>();
+    BiFunction<Table, Integer, CompletableFuture<Void>> countShards =
+        (table, idFieldIndex) ->
+            rowFinder.scanRows(
+                rowKeys.getPartitions(),
+                table.newKey(),
+                rows -> {
+                  survey.setTruncated(readRowCount.addAndGet(rows.size()) >= MAX_COUNT);
+                  return sumTombstoneCounts(
+                          rows.stream()
+                              .map(row -> locateHeader(row.address(), idFieldIndex))
+                              .filter(countedHeaders::add)
+                              .toList())
+                      .thenApply(
+                          count ->
+                              !survey
+                                  .setTombstoneCount(survey.getTombstoneCount() + count)
+                                  .getTruncated());
+                });
+    // In this order, a write-back between the scans hides no shard.
+    return countShards
+        .apply(Table.DIRTY_SHARD, 1)
+        .thenCompose(unused -> countShards.apply(Table.TOMBSTONE, 0))
+        .thenApply(unused -> survey);
   }
 
-  private CompletableFuture<WorkSurvey.Builder> countTombstones(Set<Long> droppedIds) {
-    var survey = WorkSurvey.newBuilder();
+  private static RowAddress locateHeader(RowAddress row, int idFieldIndex) {
+    return new RowAddress(
+        row.partition(), ShardRows.getHeaderKey(Rows.getNumber(row.key(), idFieldIndex)));
+  }
+
+  /** The slots of a dropped shard remain only for older snapshots. */
+  private CompletableFuture<Long> sumTombstoneCounts(List<RowAddress> headers) {
     return rowFinder
-        .scanRows(
-            rowKeys.getPartitions(),
-            Table.TOMBSTONE.newKey(),
-            rows -> {
-              long count =
-                  rows.stream()
-                      .filter(row -> !droppedIds.contains(ReconcilerKeys.getId(row)))
-                      .count();
-              survey.setTombstoneCount(survey.getTombstoneCount() + count);
-              survey.setTruncated(survey.getTombstoneCount() >= MAX_COUNT);
-              return completedFuture(!survey.getTruncated());
-            })
-        .thenApply(unused -> survey);
+        .findRows(headers, address -> address)
+        .thenApply(
+            rows ->
+                rows.values().stream()
+                    .map(row -> row.parse(ShardHeader.parser()))
+                    .filter(header -> !header.getDropped())
+                    .mapToLong(ShardHeader::getTombstoneCount)
+                    .sum());
   }
 
   private CompletableFuture<List<IndexedDirectory>> findRenamedDirectories() {

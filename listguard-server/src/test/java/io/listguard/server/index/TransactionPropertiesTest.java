@@ -16,6 +16,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.SlotOracle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,12 @@ class TransactionPropertiesTest {
     world = new SimulatedScheduler(seed);
     cluster =
         new SimulatedCluster<>(world, 8, (scheduler, transactions) -> transactions.getIndex());
+    cluster
+        .getGroups()
+        .forEach(
+            group ->
+                SlotOracle.attach(
+                    group, change -> {}, message -> violations.add(new AssertionError(message))));
     createEntries();
     cluster.setMessageFaultRate(0.003);
     for (int step = 0; step < 600; step++) {
@@ -85,7 +92,7 @@ class TransactionPropertiesTest {
     assertThat(violations).isEmpty();
     assertThat(Arrays.stream(acknowledgedMoveCounts).sum()).isGreaterThan(20);
     assertThat(cluster.countRows(Table.SHARD_HEADER)).isGreaterThan(DIRECTORY_IDS.size());
-    for (Table table : List.of(Table.PREPARED, Table.OUTCOME, Table.HISTORY)) {
+    for (Table table : List.of(Table.PREPARED, Table.OUTCOME, Table.HISTORY, Table.DIRTY_SHARD)) {
       assertThat(cluster.countRows(table)).as("%s rows", table).isZero();
     }
   }

@@ -108,6 +108,8 @@ class StoreLimitsTest {
   @KnownIssue(id = "simulation 4", failure = "the write at the blocked key")
   void blockedRenameHidesNoLaterWriteAtTheKeyOfItsBlockedFile() {
     renameArchivedObject("d/archived");
+    // Whether an earlier write is hidden depends on the seed.
+    fixture.world.runFor(LAG);
     bucket.putObject("d/archived", "later");
     fixture.world.runFor(LAG.multipliedBy(30));
 

@@ -3,7 +3,6 @@ package io.listguard.server.testing;
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.PackedKeys;
-import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.packed.PackedRows;
@@ -50,7 +49,10 @@ public final class MemoryRows implements ReplicaRows {
     return copy;
   }
 
-  /** Excludes the slots of dropped shards, which the horizon removes. */
+  /**
+   * For the tables of blocks, counts the slots, pending ones included. Those of dropped shards,
+   * which the horizon removes, are excluded.
+   */
   public int countRows(Table table) {
     if (PackedKeys.TABLES.contains(table)) {
       List<Row> expanded = new ArrayList<>();
@@ -58,16 +60,15 @@ public final class MemoryRows implements ReplicaRows {
           .scan(table.newKey().build(), table.newKey().buildPrefixEnd(), expanded::add);
       return expanded.size();
     }
-    int rowCount = getRange(table.newKey()).size();
-    if (table == Table.ENTRY || table == Table.TOMBSTONE) {
-      for (ByteString dropped : getRange(Table.DROPPED_SHARD.newKey()).keySet()) {
-        long directoryId = Rows.getNumber(dropped, 1);
-        if (ShardRows.readHeader(this, directoryId).getDropped()) {
-          rowCount -= getRange(table.newKey().add(directoryId)).size();
-        }
-      }
+    if (table != Table.ENTRY && table != Table.TOMBSTONE) {
+      return getRange(table.newKey()).size();
     }
-    return rowCount;
+    return (int)
+        SlotOracle.listDirectoryIds(this).stream()
+            .filter(directoryId -> !ShardRows.readHeader(this, directoryId).getDropped())
+            .flatMap(directoryId -> SlotOracle.expandShard(this, directoryId).values().stream())
+            .filter(slot -> slot.hasTombstone() == (table == Table.TOMBSTONE))
+            .count();
   }
 
   private Map<ByteString, ByteString> getRange(KeyBuilder prefix) {

@@ -1,5 +1,6 @@
 package io.listguard.server.testing;
 
+import com.google.common.primitives.Ints;
 import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.RequestException;
@@ -11,6 +12,7 @@ import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.storage.ReplicaRows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ public final class SimulatedCluster<S> {
   public static final int CLUSTER_SIZE = 3;
   public static final int PARTITION_COUNT = 3;
   public static final Duration HISTORY_RETENTION = Duration.ofSeconds(60);
+
+  public static final Duration WRITE_BACK_DELAY = Duration.ofSeconds(60);
 
   public static final List<Integer> NODE_IDS = List.of(0, 1, 2);
   public static final Duration ELECTION_INTERVAL = Duration.ofMillis(500);
@@ -153,7 +157,12 @@ public final class SimulatedCluster<S> {
               PARTITION_COUNT,
               HISTORY_RETENTION,
               splitThreshold,
-              PARTITION_COUNT);
+              PARTITION_COUNT,
+              new SlotStoreConfig(
+                  Ints.constrainToRange(
+                      splitThreshold / 32, 2, SlotStoreConfig.DEFAULT_BLOCK_SLOT_COUNT),
+                  WRITE_BACK_DELAY,
+                  SlotStoreConfig.getDefaultCacheBytes(PARTITION_COUNT)));
       var transactions = new TransactionService(process, config, peers);
       S services = serviceFactory.apply(process, transactions);
       process.execute(transactions::start);

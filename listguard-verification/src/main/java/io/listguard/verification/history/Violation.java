@@ -15,6 +15,8 @@ public record Violation(Kind kind, String message) {
     WRONG_ROWS,
     RESTORE_DIFFERS,
     REPLICAS_DIFFER,
+    /** A partition's blocks and pending writes differ from a plain model of its slots. */
+    STORED_SLOTS_DIFFER,
     PARTITION_OVERLOADED,
     /** A call was refused, or its outcome is unknown, although a quorum existed throughout. */
     CALL_FAILED,

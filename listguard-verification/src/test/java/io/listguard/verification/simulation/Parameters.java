@@ -5,6 +5,7 @@ import io.listguard.common.Units;
 import io.listguard.common.ValueType;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.server.NodeSettings;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.simulator.ConditionMode;
 import io.listguard.simulator.LagMode;
 import io.listguard.simulator.SimulatorSettings;
@@ -39,7 +40,9 @@ record Parameters(
     int maxPageSize,
     ConditionMode conditions,
     double slowBodyRate,
-    boolean shadowing) {
+    boolean shadowing,
+    int blockSlotCount,
+    Duration writeBackDelay) {
   /** Outlasts a claim, its tombstone and the copy of the next file at the same key. */
   static final Duration MAX_SLOW_BODY_DELAY = Duration.ofSeconds(150);
 
@@ -106,7 +109,10 @@ record Parameters(
             ConditionMode.IGNORE,
             ConditionMode.REFUSE),
         /* slowBodyRate= */ random.nextInt(6) == 0 ? drawOne(random, 0.05, 0.3) : 0,
-        /* shadowing= */ direct && random.nextInt(8) == 0);
+        /* shadowing= */ direct && random.nextInt(8) == 0,
+        /* blockSlotCount= */ drawOne(random, 2, 3, 4, SlotStoreConfig.DEFAULT_BLOCK_SLOT_COUNT),
+        // The longest delay outlasts the history's retention.
+        /* writeBackDelay= */ Duration.ofSeconds(drawOne(random, 0, 10, 150)));
   }
 
   Map<String, String> toStoreSettings() {
@@ -150,7 +156,9 @@ record Parameters(
         maxPageSize,
         conditions,
         /* slowBodyRate= */ 0,
-        shadowing);
+        shadowing,
+        blockSlotCount,
+        writeBackDelay);
   }
 
   boolean hasConditionalRequests() {
@@ -165,7 +173,9 @@ record Parameters(
                 String.valueOf(copyDelayPercent),
                 "reconciler.max-single-copy-size",
                 "5MiB"))
-        .with(NodeSettings.SPLIT_THRESHOLD, String.valueOf(splitThreshold));
+        .with(NodeSettings.SPLIT_THRESHOLD, String.valueOf(splitThreshold))
+        .with(NodeSettings.BLOCK_SLOT_COUNT, String.valueOf(blockSlotCount))
+        .with(NodeSettings.WRITE_BACK_DELAY, Units.formatDuration(writeBackDelay));
   }
 
   @SafeVarargs

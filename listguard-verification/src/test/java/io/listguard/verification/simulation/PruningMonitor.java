@@ -8,10 +8,9 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.ShardHeader;
-import io.listguard.server.index.proto.Slot;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.testing.MemoryRows;
 import io.listguard.server.testing.SimulatedGroup;
+import io.listguard.server.testing.SlotOracle;
 import io.listguard.simulator.LoggedRequest;
 import io.listguard.verification.history.PruningChecker;
 import io.listguard.verification.history.Violation;
@@ -21,11 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Checks G3 at the commit of each prune in the root or in a merged directory. The keys that such a
- * tombstone hides do not depend on concurrent renames.
+ * tombstone hides do not depend on concurrent renames. It also reports the failures of the {@link
+ * SlotOracle} from which it learns of the prunes.
  */
 final class PruningMonitor {
   private final Duration lag;
@@ -47,8 +46,11 @@ final class PruningMonitor {
     this.requests = requests;
     world = deployment.world;
     for (SimulatedGroup group : deployment.cluster.getGroups()) {
-      group.addCommitListener(
-          batch -> inspectBatch(group.getCommittedRows(), batch.getLogicalBatch()));
+      group.addCommitListener(batch -> inspectBatch(batch.getLogicalBatch()));
+      SlotOracle.attach(
+          group,
+          this::inspectChange,
+          message -> violations.add(new Violation(Violation.Kind.STORED_SLOTS_DIFFER, message)));
     }
   }
 
@@ -60,46 +62,34 @@ final class PruningMonitor {
     return pruneCount;
   }
 
-  private void inspectBatch(MemoryRows before, RowBatch batch) {
+  private void inspectBatch(RowBatch batch) {
     for (RowBatch.Write write : batch.getWrites()) {
-      if (write instanceof RowBatch.Put put && Table.ENTRY.contains(put.key())) {
-        DirectoryEntry directory = Rows.parse(Slot.parser(), put.value()).getEntry().getDirectory();
-        backingPrefixes.put(directory.getDirectoryId(), directory.getBackingPrefix());
-      } else if (write instanceof RowBatch.Delete delete
-          && Table.OWNED_OBJECT.contains(delete.key())) {
+      if (write instanceof RowBatch.Delete delete && Table.OWNED_OBJECT.contains(delete.key())) {
         checkSettled(Rows.getText(delete.key(), 0).replace("\0", ""));
-      } else if (write instanceof RowBatch.Delete delete
-          && Table.TOMBSTONE.contains(delete.key())) {
-        long directoryId = Rows.getNumber(delete.key(), 0);
-        String name = Rows.getText(delete.key(), 1);
-        var written = new MemoryRows();
-        written.apply(batch);
-        if (DirectoryIds.isBacked(directoryId)
-            && isCheckedPrune(before, written, directoryId, name)) {
-          String key = backingPrefixes.get(directoryId) + name;
-          checkPrune(key);
-          if (readHeader(written, directoryId).getImportTimestamp() == 0) {
-            checkHeadRequest(key);
-          }
-        }
       }
     }
   }
 
-  /** A tombstone's row is also deleted when an entry replaces it, and when a split moves it. */
-  private static boolean isCheckedPrune(
-      MemoryRows before, MemoryRows written, long directoryId, String name) {
-    ShardHeader header = readHeader(written, directoryId);
-    return Stream.of(Table.ENTRY, Table.TOMBSTONE)
-            .allMatch(
-                table -> written.get(table.newKey().add(directoryId).add(name).build()) == null)
-        && header.getSplitTimestamp() == readHeader(before, directoryId).getSplitTimestamp()
-        && (directoryId == DirectoryIds.ROOT || header.getImportTimestamp() == 0);
+  private void inspectChange(SlotOracle.Change change) {
+    if (change.newSlot().hasEntry()) {
+      DirectoryEntry directory = change.newSlot().getEntry().getDirectory();
+      backingPrefixes.put(directory.getDirectoryId(), directory.getBackingPrefix());
+    } else if (DirectoryIds.isBacked(change.directoryId()) && isCheckedPrune(change)) {
+      String key = backingPrefixes.get(change.directoryId()) + change.name();
+      checkPrune(key);
+      if (change.newHeader().getImportTimestamp() == 0) {
+        checkHeadRequest(key);
+      }
+    }
   }
 
-  private static ShardHeader readHeader(MemoryRows rows, long directoryId) {
-    return Rows.parse(
-        ShardHeader.parser(), rows.get(Table.SHARD_HEADER.newKey().add(directoryId).build()));
+  /** A tombstone also leaves its shard when a split moves it. */
+  private static boolean isCheckedPrune(SlotOracle.Change change) {
+    ShardHeader header = change.newHeader();
+    return change.oldSlot().hasTombstone()
+        && !change.newSlot().hasTombstone()
+        && header.getSplitTimestamp() == change.oldHeader().getSplitTimestamp()
+        && (change.directoryId() == DirectoryIds.ROOT || header.getImportTimestamp() == 0);
   }
 
   /** In a merged directory, a HEAD must also have missed the key since it was last written. */

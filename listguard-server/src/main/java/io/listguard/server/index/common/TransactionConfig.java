@@ -1,5 +1,6 @@
 package io.listguard.server.index.common;
 
+import io.listguard.server.index.slots.SlotStoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,4 +20,5 @@ public record TransactionConfig(
     int partitionCount,
     Duration historyRetention,
     int splitThreshold,
-    int splitFanOut) {}
+    int splitFanOut,
+    SlotStoreConfig slots) {}

@@ -17,6 +17,7 @@ import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.slots.ReplicaSlots;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ public final class PartitionClient {
     this.config = config;
     this.transport = transport;
     this.timestamps = timestamps;
-    this.replicas = new ReplicaReader(timestamps, transport);
+    this.replicas = new ReplicaReader(timestamps, transport, new ReplicaSlots(config.slots()));
     this.retryQueues =
         Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
             .limit(config.partitionCount())

@@ -11,7 +11,10 @@ import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.index.slots.ReplicaSlots;
 import io.listguard.server.storage.ReplicaRows;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +35,12 @@ final class ReplicaReader {
 
   private final TimestampSource timestamps;
   private final PeerTransport transport;
+  private final ReplicaSlots slots;
   private final Cache<Shard, Validation> validations =
       Caffeine.newBuilder().maximumSize(MAX_SHARD_COUNT).executor(Runnable::run).build();
 
-  ReplicaReader(TimestampSource timestamps, PeerTransport transport) {
+  ReplicaReader(TimestampSource timestamps, PeerTransport transport, ReplicaSlots slots) {
+    this.slots = slots;
     this.timestamps = timestamps;
     this.transport = transport;
   }
@@ -76,7 +81,7 @@ final class ReplicaReader {
     try {
       return rows == null || rows.getAppliedIndex() < validation.logIndex
           ? null
-          : readSlots(rows, header, query, timestamp);
+          : readSlots(partition, rows, header, query, timestamp);
     } catch (IllegalStateException closed) {
       return null;
     }
@@ -94,13 +99,15 @@ final class ReplicaReader {
   }
 
   /** Returns null if {@code rows} may have a write after {@code timestamp}. */
-  private static @Nullable ShardResult readSlots(
-      ReplicaRows rows, ShardHeader header, ShardQuery query, long timestamp) {
+  private @Nullable ShardResult readSlots(
+      int partition, ReplicaRows rows, ShardHeader header, ShardQuery query, long timestamp) {
     long directoryId = query.getDirectoryId();
     var result = ShardResult.newBuilder().setHeader(header);
     boolean hasOnlyOlderVersions = header.getLastChangeTimestamp() != 0;
-    for (String name : query.getGet().getNamesList()) {
-      Slot slot = ShardRows.readSlot(rows, directoryId, name);
+    List<String> names = query.getGet().getNamesList();
+    Iterator<Slot> current = slots.readSlots(partition, rows, directoryId, names).iterator();
+    for (String name : names) {
+      Slot slot = current.next();
       hasOnlyOlderVersions &= ShardRows.isOccupied(slot) && slot.getVersion() <= timestamp;
       result.addSlots(NamedSlot.newBuilder().setName(name).setSlot(slot));
     }

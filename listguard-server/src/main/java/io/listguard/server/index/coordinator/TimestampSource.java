@@ -139,7 +139,7 @@ public final class TimestampSource {
     return lastWrites;
   }
 
-  long getLatestTimestamp() {
+  public long getLatestTimestamp() {
     return latestTimestamp;
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Listing blocks inside rows, which makes their encoding part of the disk format. */
-final class RowBlocks {
+public final class RowBlocks {
   private static final byte[] NO_ETAG = {};
 
   private RowBlocks() {}
@@ -25,7 +25,7 @@ final class RowBlocks {
   }
 
   /** Passes a cursor at each entry of {@code block}, which may be empty, to {@code visitor}. */
-  static void visitEntries(ByteString block, Consumer<ListingCursor> visitor) {
+  public static void visitEntries(ByteString block, Consumer<ListingCursor> visitor) {
     if (!block.isEmpty()) {
       var cursor = new ListingCursor(List.of(ListingBlock.parse(block.toByteArray())));
       while (cursor.advance()) {

@@ -23,15 +23,20 @@ public enum Table {
   PREPARED(17),
   /** Directory id to ShardHeader. */
   SHARD_HEADER(18),
-  /** (directory id, name) to a Slot that holds an entry. */
-  ENTRY(19),
-  /** (directory id, name) to a Slot that holds a tombstone. */
-  TOMBSTONE(20),
-  /**
-   * (time bucket, directory id, timestamp, name) to the Slot that the write replaced. See {@link
-   * HistoryWriter}.
-   */
-  HISTORY(21),
+  /** (directory id, upper bound of the names) to a SlotBlock of entries. */
+  ENTRY(91),
+  /** (directory id, upper bound of the names) to a SlotBlock of tombstones. */
+  TOMBSTONE(92),
+  /** (time bucket, directory id, position) to a record of ShardHistory. */
+  HISTORY(93),
+  /** (first pending position, directory id) of each shard with writes that no block has yet. */
+  DIRTY_SHARD(94),
+  /** Only for the migration: (directory id, name) to a Slot that holds an entry. */
+  FORMAT_3_ENTRY(19),
+  /** Only for the migration: (directory id, name) to a Slot that holds a tombstone. */
+  FORMAT_3_TOMBSTONE(20),
+  /** Only for the migration: (time bucket, directory id, timestamp, name) to the replaced Slot. */
+  FORMAT_3_HISTORY(21),
   /** (timestamp, directory id): shards to remove when the horizon passes. */
   DROPPED_SHARD(22),
   /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */

@@ -28,7 +28,10 @@ public final class Migration {
   public static final List<MigrationStep> STEPS =
       List.of(
           new BlockMigration(10, Table.OWNED_OBJECT),
-          new BlockMigration(11, Table.RETAINED_TOMBSTONE));
+          new BlockMigration(11, Table.RETAINED_TOMBSTONE),
+          new HistoryRowsStep(1, TableStep.DEFAULT_PAGE_ROW_COUNT),
+          new SlotRowsStep(2, /* tombstones= */ false, TableStep.DEFAULT_PAGE_ROW_COUNT),
+          new SlotRowsStep(3, /* tombstones= */ true, TableStep.DEFAULT_PAGE_ROW_COUNT));
 
   /** The marker of an unfinished step is this prefix and its cursor. The final marker is empty. */
   private static final ByteString CURSOR_PREFIX = ByteString.copyFrom(new byte[] {1});

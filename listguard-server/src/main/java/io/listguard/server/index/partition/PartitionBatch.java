@@ -7,10 +7,9 @@ import com.google.protobuf.Int64Value;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
-import io.listguard.server.index.format.HistoryWriter;
-import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.RenameRows;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
@@ -28,20 +27,27 @@ import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
 import io.listguard.server.index.sequencer.InvalidationLog;
+import io.listguard.server.index.slots.DirtyShards;
+import io.listguard.server.index.slots.ShardHistory;
+import io.listguard.server.index.slots.ShardWriter;
+import io.listguard.server.index.slots.SlotStore;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands of one partition log entry, in order, and collects their writes. */
 final class PartitionBatch {
+
+  /** The cost of a shard's write-back, beside that of its pending writes. */
+  private static final int WRITE_BACK_SHARD_WEIGHT = 16;
 
   private static final class SlotState {
     Slot slot;
@@ -52,20 +58,19 @@ final class PartitionBatch {
     }
   }
 
-  private final RowReader appliedRows;
+  private final SlotStore store;
   private final BufferedRows rows;
   private final Map<SlotKey, SlotState> slots = new HashMap<>();
   private final List<Prepare> prepares = new ArrayList<>();
   private final LockTable locks;
   private final long horizon;
   private final long timestamp;
-  private final Map<Long, ShardHeader.Builder> headers = new HashMap<>();
-  private final Set<Long> updatedDirectoryIds = new LinkedHashSet<>();
+  private final Map<Long, ShardWriter> shards = new LinkedHashMap<>();
 
   /** {@code timestamp} is the timestamp of the batch's direct writes. */
-  PartitionBatch(RowReader appliedRows, LockTable locks, long horizon, long timestamp) {
-    this.appliedRows = appliedRows;
-    this.rows = new BufferedRows(appliedRows);
+  PartitionBatch(SlotStore store, LockTable locks, long horizon, long timestamp) {
+    this.store = store;
+    this.rows = new BufferedRows(store.getRows());
     this.locks = locks;
     this.horizon = horizon;
     this.timestamp = timestamp;
@@ -124,7 +129,7 @@ final class PartitionBatch {
   /** Deletes the history, logged results and dropped shards below {@code newHorizon}. */
   void expireBefore(long newHorizon) {
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
-    rows.deleteBelow(Table.HISTORY, ShardRows.getHistoryBucket(newHorizon));
+    DirtyShards.expireHistory(rows, newHorizon);
     rows.deleteBelow(Table.REQUEST, newHorizon);
     RenameRows.deleteExpired(rows, newHorizon);
     rows.scan(
@@ -132,19 +137,23 @@ final class PartitionBatch {
         Table.DROPPED_SHARD.newKey().add(newHorizon).build(),
         row -> {
           rows.delete(row.key());
-          deleteShard(Rows.getNumber(row.key(), 1));
+          getShard(Rows.getNumber(row.key(), 1)).requestDeletion();
           return true;
         });
   }
 
-  private void deleteShard(long directoryId) {
-    if (getHeader(directoryId).getDropped()) {
-      for (boolean tombstone : List.of(false, true)) {
-        KeyBuilder slotKeys = ShardRows.newSlotKey(tombstone, directoryId);
-        rows.getWrites().deleteRange(slotKeys.build(), slotKeys.buildPrefixEnd());
-      }
-    }
-    rows.delete(ShardRows.getHeaderKey(directoryId));
+  /** Merges into blocks the oldest shards with a pending write below {@code position}. */
+  void writeBackBefore(long position) {
+    var remainingWeight = new AtomicInteger(PartitionRequests.MAX_BATCH_WEIGHT);
+    DirtyShards.scanBefore(
+        rows,
+        position,
+        directoryId -> {
+          ShardWriter shard = getShard(directoryId);
+          shard.requestWriteBack();
+          int weight = WRITE_BACK_SHARD_WEIGHT + shard.getAppliedHeader().getPendingWriteCount();
+          return remainingWeight.addAndGet(-weight) > 0;
+        });
   }
 
   private void check(Update update, @Nullable TransactionId id) {
@@ -206,13 +215,14 @@ final class PartitionBatch {
       if (observedSince < Math.max(horizon, header.getSplitTimestamp())) {
         throw new ConflictException("The observation is older than the shard's history");
       }
-      ShardRows.scanHistory(
+      ShardHistory.scanWrites(
           rows,
           directoryId,
+          getShard(directoryId).getAppliedHeader(),
           observedSince,
-          header.getLastChangeTimestamp(),
-          (unusedTimestamp, name, unusedSlot) -> {
-            if (observedNames.contains(name)) {
+          Long.MAX_VALUE,
+          (unusedTimestamp, replaced) -> {
+            if (observedNames.contains(replaced.getName())) {
               throw new ConflictException("A name was written after the observation");
             }
           });
@@ -235,8 +245,8 @@ final class PartitionBatch {
           case EMPTY_SINCE -> !ShardRows.isOccupied(state.slot);
           case CONDITION_NOT_SET -> true;
         };
-    // A second write at the batch's timestamp would share the version and the history key of the
-    // first, and a history scan does not see this batch.
+    // A second write at the batch's timestamp would share the version of the first, and a
+    // history scan does not see this batch.
     boolean repeated =
         state.writeTimestamp != 0 && (state.writeTimestamp == timestamp || update.hasEmptySince());
     if (!holds || repeated) {
@@ -262,17 +272,15 @@ final class PartitionBatch {
 
   private void applyShard(ShardUpdate shard, long writeTimestamp) {
     long directoryId = shard.getDirectoryId();
-    ShardHeader.Builder header = getHeader(directoryId);
+    ShardWriter writer = getShard(directoryId);
+    ShardHeader.Builder header = writer.getHeader();
     boolean changed = shard.getMarkImported() || shard.getSplitInto() > 0;
-    var history = new HistoryWriter(rows.getWrites(), directoryId, writeTimestamp);
     for (SlotUpdate slot : shard.getSlotsList()) {
       if (slot.hasWrite()) {
-        header.setSlotCount(
-            header.getSlotCount() + writeSlot(directoryId, slot, writeTimestamp, history));
+        writeSlot(writer, slot, writeTimestamp);
         changed |= !slot.getUnrecorded();
       }
     }
-    history.flushInsertions();
     if (shard.getMarkImported() && header.getImportTimestamp() == 0) {
       header.setImportTimestamp(writeTimestamp);
     }
@@ -282,7 +290,7 @@ final class PartitionBatch {
     if (shard.getDrop()) {
       if (header.getSlotCount() > 0) {
         header.setDropped(true);
-        updatedDirectoryIds.add(directoryId);
+        writer.markUpdated();
       }
       rows.put(
           Table.DROPPED_SHARD.newKey().add(writeTimestamp).add(directoryId).build(),
@@ -290,42 +298,26 @@ final class PartitionBatch {
     }
     if (changed) {
       header.setLastChangeTimestamp(Math.max(header.getLastChangeTimestamp(), writeTimestamp));
-      updatedDirectoryIds.add(directoryId);
+      writer.markUpdated();
     }
   }
 
-  /** Returns the change in the shard's slot count. */
-  private int writeSlot(
-      long directoryId, SlotUpdate update, long writeTimestamp, HistoryWriter history) {
-    String name = update.getName();
-    SlotState state = getSlot(directoryId, name);
-    Slot replaced = state.slot;
+  private void writeSlot(ShardWriter writer, SlotUpdate update, long writeTimestamp) {
+    SlotState state = getSlot(writer.getDirectoryId(), update.getName());
     Slot slot = update.getWrite();
-    boolean wasOccupied = ShardRows.isOccupied(replaced);
-    boolean occupied = ShardRows.isOccupied(slot);
-    RowBatch writes = rows.getWrites();
-    if (!update.getUnrecorded()) {
-      history.recordWrite(name, replaced);
+    if (ShardRows.isOccupied(slot) && slot.getVersion() == 0) {
+      slot = slot.toBuilder().setVersion(writeTimestamp).build();
     }
-    if (wasOccupied && replaced.getStateCase() != slot.getStateCase()) {
-      writes.delete(ShardRows.newSlotKey(replaced.hasTombstone(), directoryId).add(name).build());
-    }
-    if (occupied) {
-      slot = slot.getVersion() == 0 ? slot.toBuilder().setVersion(writeTimestamp).build() : slot;
-      writes.put(
-          ShardRows.newSlotKey(slot.hasTombstone(), directoryId).add(name).build(),
-          slot.toByteString());
-    }
+    writer.writeSlot(writeTimestamp, update.getName(), state.slot, slot, !update.getUnrecorded());
     state.slot = slot;
     state.writeTimestamp = writeTimestamp;
-    return Boolean.compare(occupied, wasOccupied);
   }
 
   private void loadSlots(ShardUpdate shard) {
-    if (shard.getSlotsCount() >= BatchReader.MIN_SCANNED_KEY_COUNT) {
+    if (shard.getSlotsCount() > 1) {
       long directoryId = shard.getDirectoryId();
       List<String> names = Lists.transform(shard.getSlotsList(), SlotUpdate::getName);
-      Iterator<Slot> applied = ShardRows.readSlots(appliedRows, directoryId, names).iterator();
+      Iterator<Slot> applied = getShard(directoryId).readAppliedSlots(names).iterator();
       names.forEach(
           name -> slots.putIfAbsent(new SlotKey(directoryId, name), new SlotState(applied.next())));
     }
@@ -344,26 +336,34 @@ final class PartitionBatch {
   private SlotState getSlot(long directoryId, String name) {
     return slots.computeIfAbsent(
         new SlotKey(directoryId, name),
-        unused -> new SlotState(ShardRows.readSlot(appliedRows, directoryId, name)));
+        unused -> new SlotState(getShard(directoryId).readAppliedSlots(List.of(name)).get(0)));
   }
 
   private ShardHeader.Builder getHeader(long directoryId) {
-    return headers.computeIfAbsent(
-        directoryId, id -> ShardRows.readHeader(appliedRows, id).toBuilder());
+    return getShard(directoryId).getHeader();
+  }
+
+  private ShardWriter getShard(long directoryId) {
+    return shards.computeIfAbsent(directoryId, id -> new ShardWriter(store, id));
   }
 
   /** Returns the updated directories that are large and unsplit. */
   List<Long> findSplitCandidates(int splitThreshold) {
-    return updatedDirectoryIds.stream()
+    return shards.values().stream()
+        .filter(ShardWriter::isUpdated)
+        .map(ShardWriter::getDirectoryId)
         .filter(id -> getHeader(id).getSplitTimestamp() == 0 && !getHeader(id).getDropped())
         .filter(id -> getHeader(id).getSlotCount() > splitThreshold)
         .toList();
   }
 
   RowBatch finish() {
-    for (long directoryId : updatedDirectoryIds) {
-      rows.put(ShardRows.getHeaderKey(directoryId), getHeader(directoryId).build().toByteString());
-    }
+    shards.values().forEach(shard -> shard.finish(rows.getWrites()));
     return rows.getWrites();
+  }
+
+  /** Updates the store's cache, once the result of {@link #finish} is applied. */
+  void publish() {
+    shards.values().forEach(ShardWriter::publish);
   }
 }

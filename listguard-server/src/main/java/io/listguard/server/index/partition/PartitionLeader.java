@@ -32,6 +32,7 @@ import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionLeader {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WRITE_BACK_INTERVAL = Duration.ofSeconds(1);
 
   private final Leadership leadership;
   private final Scheduler scheduler;
@@ -72,6 +74,7 @@ public final class PartitionLeader {
       TimestampSource timestamps,
       DirectorySplitter splitter,
       Pacer pacer,
+      SlotStoreConfig slotConfig,
       OperationPlanner operationPlanner) {
     this.operationPlanner = operationPlanner;
     this.leadership = leadership;
@@ -81,7 +84,15 @@ public final class PartitionLeader {
     this.timestamps = timestamps;
     this.writer =
         new PartitionWriter(
-            leadership, term, scheduler, timestamps, locks, reservations, splitter, pacer);
+            leadership,
+            term,
+            scheduler,
+            timestamps,
+            locks,
+            reservations,
+            splitter,
+            pacer,
+            slotConfig);
     KeyBuilder preparedKeys = Table.PREPARED.newKey();
     leadership
         .getRows()
@@ -111,6 +122,8 @@ public final class PartitionLeader {
               response -> {
                 writer.recoverPrepares(response.getRegistration().getCommittedPreparesList());
                 registered = true;
+                Periodic.start(
+                    scheduler, WRITE_BACK_INTERVAL, leadership.getEnd(), writer::writeBackShards);
                 // The previous leader may have died as the coordinator of locks in this partition.
                 return runMaintenance();
               });
@@ -240,7 +253,7 @@ public final class PartitionLeader {
   /** With {@code hasAllWrites}, each write to the shard up to {@code timestamp} is applied. */
   private PeerResponse runShardQuery(ShardQuery query, long timestamp, boolean hasAllWrites) {
     long appliedIndex = leadership.getRows().getAppliedIndex();
-    ShardResult result = ShardReader.read(writer.getRows(), writer::getHorizon, query, timestamp);
+    ShardResult result = ShardReader.read(writer.getSlots(), writer::getHorizon, query, timestamp);
     return PeerResponse.newBuilder()
         .setShard(
             hasAllWrites ? result.toBuilder().setCompleteLogIndex(appliedIndex).build() : result)

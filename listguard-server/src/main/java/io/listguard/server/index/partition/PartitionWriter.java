@@ -28,9 +28,11 @@ import io.listguard.server.index.proto.Resolve;
 import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
+import io.listguard.server.index.slots.DirtyShards;
+import io.listguard.server.index.slots.SlotStore;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
-import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -82,6 +84,7 @@ final class PartitionWriter {
   private final Pacer pacer;
   private final Executor executor;
   private final HeaderCache rows;
+  private final SlotStore slots;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
   private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
@@ -105,10 +108,12 @@ final class PartitionWriter {
       LockTable locks,
       ReservationTable reservations,
       DirectorySplitter splitter,
-      Pacer pacer) {
+      Pacer pacer,
+      SlotStoreConfig slotConfig) {
     this.pacer = pacer;
     this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
     this.rows = new HeaderCache(leadership.getRows());
+    this.slots = new SlotStore(rows, slotConfig);
     this.deferredPrepares = new DeferredPrepares(rows, locks);
     this.leadership = leadership;
     this.term = term;
@@ -120,8 +125,8 @@ final class PartitionWriter {
     this.horizon = ShardRows.readHorizon(leadership.getRows());
   }
 
-  RowReader getRows() {
-    return rows;
+  SlotStore getSlots() {
+    return slots;
   }
 
   long getHorizon() {
@@ -233,6 +238,21 @@ final class PartitionWriter {
         batch -> batch.expireBefore(newHorizon));
   }
 
+  /** Writes back, one batch after another, the shards whose first pending write is old enough. */
+  CompletableFuture<Void> writeBackShards() {
+    long position = timestamps.getLatestTimestamp() - slots.getConfig().writeBackDelay().toNanos();
+    return Futures.repeatWhile(
+        () ->
+            DirtyShards.findFirstPendingPosition(rows, position) == position
+                ? CompletableFuture.completedFuture(false)
+                : submit(
+                        PartitionCommand.Kind.RELEASE,
+                        Update.getDefaultInstance(),
+                        /* background= */ true,
+                        batch -> batch.writeBackBefore(position))
+                    .thenApplyAsync(unused -> true, scheduler));
+  }
+
   /** Completes when the batch now in flight has ended, successfully or not. */
   CompletableFuture<Void> awaitBatch() {
     BatchInFlight batch = batchInFlight;
@@ -340,7 +360,7 @@ final class PartitionWriter {
     Futures.addCallback(
         Futures.call(
             () -> {
-              var evaluation = new PartitionBatch(rows, locks, horizon, batch.timestamp);
+              var evaluation = new PartitionBatch(slots, locks, horizon, batch.timestamp);
               for (int i = 0; i < commands.size(); i++) {
                 try {
                   commands.get(i).action().accept(evaluation);
@@ -362,7 +382,7 @@ final class PartitionWriter {
               deferredPrepares.drainTo(writes);
               return writes.getWrites().isEmpty()
                   ? DONE
-                  : rows.appendBatch(writes, leadership::append);
+                  : rows.appendBatch(writes, leadership::append).thenRun(evaluation::publish);
             }),
         unused -> {
           finishBatch(batch);

@@ -8,8 +8,6 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.index.format.KeyBuilder;
-import io.listguard.server.index.format.ListedFileParser;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
@@ -17,11 +15,14 @@ import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.index.slots.ShardHistory;
+import io.listguard.server.index.slots.SlotStore;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,14 +31,15 @@ import java.util.function.LongSupplier;
 /**
  * Answers one query at a timestamp, by reading the current slots and undoing later writes.
  *
- * <p>Invariant: slots are read before the header, the header before the history, and the history
- * before the horizon. Write batches are atomic, so every write seen in a slot is found in the
- * history, or the horizon shows that its record may be gone.
+ * <p>Invariant: slots are read before the last read of the header, that before the history, and the
+ * history before the horizon. Write batches are atomic, so every write seen in a slot is found in
+ * the history, or the horizon shows that its record may be gone.
  */
 final class ShardReader {
   /** With more changes than this, a rescan is cheaper than the change list. */
   private static final int MAX_CHANGE_COUNT = 10_000;
 
+  private final SlotStore store;
   private final RowReader rows;
   private final LongSupplier horizon;
   private final ShardQuery query;
@@ -49,16 +51,17 @@ final class ShardReader {
   private final List<NamedSlot> replacedSlots = new ArrayList<>();
   private String resumeAfter = "";
 
-  private ShardReader(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
-    this.rows = rows;
+  private ShardReader(SlotStore store, LongSupplier horizon, ShardQuery query, long timestamp) {
+    this.store = store;
+    this.rows = store.getRows();
     this.horizon = horizon;
     this.query = query;
     this.directoryId = query.getDirectoryId();
     this.timestamp = timestamp;
   }
 
-  static ShardResult read(RowReader rows, LongSupplier horizon, ShardQuery query, long timestamp) {
-    return new ShardReader(rows, horizon, query, timestamp).buildResult();
+  static ShardResult read(SlotStore store, LongSupplier horizon, ShardQuery query, long timestamp) {
+    return new ShardReader(store, horizon, query, timestamp).buildResult();
   }
 
   private ShardResult buildResult() {
@@ -69,10 +72,10 @@ final class ShardReader {
       return result.build();
     }
     List<String> names = query.getGet().getNamesList();
-    Iterator<Slot> current = ShardRows.readSlots(rows, directoryId, names).iterator();
+    Iterator<Slot> current = store.readSlots(directoryId, header, names).iterator();
     names.forEach(name -> slots.put(name, current.next()));
     if (query.hasScan()) {
-      scanCurrentSlots();
+      scanCurrentSlots(header);
     }
     Map<String, Slot> changes = readChangedSlots(header);
     if (query.hasScan() || !changes.isEmpty() || !areSlotsWrittenByTimestamp()) {
@@ -113,27 +116,21 @@ final class ShardReader {
             ListingBlock.encode(packedFiles, query.getScan().getPackEtags()));
   }
 
-  private void scanCurrentSlots() {
+  private void scanCurrentSlots(ShardHeader header) {
     ShardQuery.Scan scan = query.getScan();
-    KeyBuilder key = ShardRows.newSlotKey(scan.getTombstones(), directoryId);
-    ByteString endKey = key.buildPrefixEnd();
-    int nameOffset = key.build().size();
-    rows.scan(
-        key.add(scan.getStartAfter() + '\0').build(),
-        endKey,
-        row -> {
-          ByteString name = row.key().substring(nameOffset);
-          BlockEntry file =
-              scan.getPackFiles()
-                  ? ListedFileParser.parseFile(name, row.value(), scan.getPackEtags())
-                  : null;
-          if (file != null) {
-            packedFiles.add(file);
+    store.scanSlots(
+        directoryId,
+        header,
+        scan.getTombstones(),
+        scan.getStartAfter(),
+        slot -> {
+          if (scan.getPackFiles() && slot.isFile()) {
+            packedFiles.add(slot.toBlockEntry(scan.getPackEtags()));
           } else {
-            slots.put(name.toStringUtf8(), Rows.parse(Slot.parser(), row.value()));
+            slots.put(slot.getName(), slot.toSlot());
           }
           if (slots.size() + packedFiles.size() >= scan.getLimit()) {
-            resumeAfter = name.toStringUtf8();
+            resumeAfter = slot.getName();
           }
           return resumeAfter.isEmpty();
         });
@@ -154,49 +151,56 @@ final class ShardReader {
         query.getMaxChangeCount() == 0
             ? MAX_CHANGE_COUNT
             : Math.min(query.getMaxChangeCount(), MAX_CHANGE_COUNT);
-    ShardRows.scanHistory(
+    Set<String> changedNames = new LinkedHashSet<>();
+    ShardHistory.scanWrites(
         rows,
         directoryId,
+        header,
         since,
-        Math.min(timestamp, header.getLastChangeTimestamp()),
-        (writeTimestamp, name, replacedSlot) -> {
+        timestamp,
+        (writeTimestamp, replaced) -> {
+          String name = replaced.getName();
           if (query.getReplacedSlots()) {
             if (slots.containsKey(name)) {
-              Slot slot = Rows.parse(Slot.parser(), replacedSlot);
-              replacedSlots.add(NamedSlot.newBuilder().setName(name).setSlot(slot).build());
+              replacedSlots.add(
+                  NamedSlot.newBuilder().setName(name).setSlot(replaced.getSlot()).build());
             }
             return;
           }
-          if (query.getFirstWrites() && changes.containsKey(name)) {
-            overwrittenFirstWrites.putIfAbsent(name, Rows.parse(Slot.parser(), replacedSlot));
+          if (query.getFirstWrites() && changedNames.contains(name)) {
+            overwrittenFirstWrites.putIfAbsent(name, replaced.getSlot());
           }
           if ((!query.hasGet() || slots.containsKey(name))
               && (!query.getFirstWrites()
                   || ShardRows.isMerged(directoryId, header, writeTimestamp - 1))) {
-            changes.computeIfAbsent(name, unused -> ShardRows.readSlot(rows, directoryId, name));
+            changedNames.add(name);
           }
-          if (changes.size() > maxChangeCount) {
+          if (changedNames.size() > maxChangeCount) {
             throw new RequestException(
                 ErrorCode.SNAPSHOT_EXPIRED,
                 "More than " + maxChangeCount + " names of one shard changed after changed_since");
           }
         });
+    Iterator<Slot> current =
+        store.readSlots(directoryId, header, List.copyOf(changedNames)).iterator();
+    changedNames.forEach(name -> changes.put(name, current.next()));
     checkRetained(since);
     return changes;
   }
 
   private void undoLaterWrites(Map<String, Slot> changes) {
-    long lastChange = ShardRows.readHeader(rows, directoryId).getLastChangeTimestamp();
     Set<String> undone = new HashSet<>();
-    ShardRows.scanHistory(
+    ShardHistory.scanWrites(
         rows,
         directoryId,
+        ShardRows.readHeader(rows, directoryId),
         timestamp,
-        lastChange,
-        (unusedTimestamp, name, replacedSlot) -> {
+        Long.MAX_VALUE,
+        (unusedTimestamp, replaced) -> {
+          String name = replaced.getName();
           boolean selected = query.hasScan() ? isInScannedRange(name) : slots.containsKey(name);
           if ((selected || changes.containsKey(name)) && undone.add(name)) {
-            Slot slot = Rows.parse(Slot.parser(), replacedSlot);
+            Slot slot = replaced.getSlot();
             changes.replace(name, slot);
             if (selected) {
               slots.put(name, slot);

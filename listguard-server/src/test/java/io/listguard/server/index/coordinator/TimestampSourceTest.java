@@ -11,6 +11,7 @@ import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.SequencerRequest;
 import io.listguard.server.index.proto.TimestampGrant;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.proto.TermReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,15 @@ class TimestampSourceTest implements PeerTransport {
   private final SequencerClient sequencer =
       new SequencerClient(
           world,
-          new TransactionConfig(9, () -> List.of(0, 1, 2), 1, 3, Duration.ofMinutes(1), 100, 3),
+          new TransactionConfig(
+              9,
+              () -> List.of(0, 1, 2),
+              1,
+              3,
+              Duration.ofMinutes(1),
+              100,
+              3,
+              new SlotStoreConfig(2, Duration.ZERO, 0)),
           this);
   private final TimestampSource timestamps = new TimestampSource(world, sequencer);
   private final List<Call> calls = new ArrayList<>();

@@ -10,7 +10,10 @@ import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.sequencer.InvalidationLog;
+import io.listguard.server.index.slots.SlotStore;
+import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.testing.MemoryRows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +31,8 @@ class ShardReaderTest {
           Slot.newBuilder().setEntry(Entry.getDefaultInstance()).build());
 
   private final MemoryRows rows = new MemoryRows();
+  private final SlotStore store =
+      new SlotStore(rows, new SlotStoreConfig(2, Duration.ZERO, 1 << 20));
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -58,7 +63,7 @@ class ShardReaderTest {
         .addShardsBuilder()
         .setDirectoryId(DIRECTORY_ID)
         .addSlots(SlotUpdate.newBuilder().setName(name).setWrite(slot));
-    var batch = new PartitionBatch(rows, new LockTable(), /* horizon= */ 0, timestamp);
+    var batch = new PartitionBatch(store, new LockTable(), /* horizon= */ 0, timestamp);
     batch.write(write.build(), new InvalidationLog());
     rows.apply(batch.finish());
   }
@@ -66,7 +71,7 @@ class ShardReaderTest {
   private List<Slot> readSlots(List<String> names, long timestamp) {
     var query = ShardQuery.newBuilder().setDirectoryId(DIRECTORY_ID);
     query.getGetBuilder().addAllNames(names);
-    return ShardReader.read(rows, () -> 0, query.build(), timestamp).getSlotsList().stream()
+    return ShardReader.read(store, () -> 0, query.build(), timestamp).getSlotsList().stream()
         .map(NamedSlot::getSlot)
         .toList();
   }
