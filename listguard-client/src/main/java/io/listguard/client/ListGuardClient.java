@@ -70,14 +70,14 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   private ListGuardClient(ListGuardClient origin, Consumer<Request.Builder> decorator) {
-    this(origin, decorator, (path, id) -> {});
+    this(origin, new RequestSender(origin.sender, decorator), (path, id) -> {});
   }
 
   private ListGuardClient(
       ListGuardClient origin,
-      Consumer<Request.Builder> decorator,
+      RequestSender sender,
       ObjLongConsumer<NamespacePath> creationListener) {
-    sender = new RequestSender(origin.sender, decorator);
+    this.sender = sender;
     store = origin.store;
     partSize = origin.partSize;
     namespace = new NamespaceClient(sender, origin.namespace, creationListener);
@@ -107,7 +107,25 @@ public final class ListGuardClient implements AutoCloseable {
    * listener}.
    */
   public ListGuardClient createObservedView(ObjLongConsumer<NamespacePath> listener) {
-    return new ListGuardClient(this, request -> {}, listener);
+    return new ListGuardClient(this, sender, listener);
+  }
+
+  /**
+   * Returns a view whose deletes and renames in shared directories return without their wait for
+   * the store's clock, so that a sequence of them waits once. Until {@link #awaitDeferredWaits}
+   * returns, they may still cover a direct write.
+   */
+  public ListGuardClient createDeferringView() {
+    return new ListGuardClient(this, sender.createDeferringView(), (path, id) -> {});
+  }
+
+  /** Waits for what the finished calls of a {@link #createDeferringView} have left out. */
+  public void awaitDeferredWaits() throws ListGuardException {
+    Calls.awaitMutation(awaitDeferredWaitsAsync());
+  }
+
+  public CompletableFuture<Void> awaitDeferredWaitsAsync() {
+    return sender.awaitDeferredDelays();
   }
 
   public GatewayClient getGatewayClient() {

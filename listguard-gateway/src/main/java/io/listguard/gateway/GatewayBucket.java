@@ -383,8 +383,8 @@ final class GatewayBucket implements S3Backend {
   @Override
   public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
       List<DeleteTarget> targets) {
-    var deletion = new ObjectDeletion(client, scheduler, /* keptDepth= */ 0);
     RequestGuard guard = getGuard(S3Operation.DELETE_OBJECTS, "", WriteCondition.NONE);
+    var deletion = new ObjectDeletion(guard.getClient(), scheduler, /* keptDepth= */ 0);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     List<CompletableFuture<Void>> conditional = new ArrayList<>();
     for (DeleteTarget target : targets) {
@@ -405,10 +405,11 @@ final class GatewayBucket implements S3Backend {
                       : CompletableFuture.completedFuture(null)));
     }
     // The conditional deletes add their parents first.
-    return CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))
-        .exceptionally(reportedPerKey -> null)
-        .thenCompose(unused -> deletion.deleteAll())
-        .thenApply(unused -> results);
+    return guard.awaitWaits(
+        CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))
+            .exceptionally(reportedPerKey -> null)
+            .thenCompose(unused -> deletion.deleteAll())
+            .thenApply(unused -> results));
   }
 
   private CompletableFuture<Void> deleteIfMatch(
@@ -444,8 +445,10 @@ final class GatewayBucket implements S3Backend {
   public CompletableFuture<Void> renameObject(
       String sourceKey, String key, WriteCondition condition) {
     checkDirectoryCondition(key, condition.expectedEtag());
-    return new ObjectRename(client, scheduler, sourceKey, key, condition)
-        .renameObject(getGuard(S3Operation.RENAME, key, condition));
+    RequestGuard guard = getGuard(S3Operation.RENAME, key, condition);
+    return guard.awaitWaits(
+        new ObjectRename(guard.getClient(), scheduler, sourceKey, key, condition)
+            .renameObject(guard));
   }
 
   @Override

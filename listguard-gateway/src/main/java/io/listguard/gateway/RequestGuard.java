@@ -52,7 +52,7 @@ final class RequestGuard {
       StallMonitor stalls,
       MutationContext context,
       String userId) {
-    this.client = client;
+    this.client = client.createDeferringView();
     this.index = client.getGatewayClient();
     this.scheduler = scheduler;
     this.context = context;
@@ -76,6 +76,19 @@ final class RequestGuard {
                       boolean exact = scheduler.nanoTime() - deadline < 0;
                       return new Arrival(exact ? time : knownTime, exact);
                     });
+  }
+
+  /** Returns the client for the request's further mutations, which {@link #awaitWaits} covers. */
+  ListGuardClient getClient() {
+    return client;
+  }
+
+  /** Returns {@code result} after one wait for all deletes and renames of the request. */
+  <T> CompletableFuture<T> awaitWaits(CompletableFuture<T> result) {
+    return result
+        .handle((value, failure) -> null)
+        .thenCompose(unused -> client.awaitDeferredWaitsAsync())
+        .thenCompose(unused -> result);
   }
 
   /** A read that starts after this sees no state from before the guard's timestamp. */

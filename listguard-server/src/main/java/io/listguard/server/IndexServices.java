@@ -1,7 +1,5 @@
 package io.listguard.server;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
@@ -18,6 +16,7 @@ import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.index.TransactionService;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.slots.SlotStoreConfig;
@@ -32,6 +31,7 @@ import io.listguard.server.rpc.BucketValidator;
 import io.listguard.server.rpc.EnvelopeHandler;
 import io.listguard.server.rpc.GatewayService;
 import io.listguard.server.rpc.RequestHandler;
+import io.listguard.server.rpc.SharedRemovalHandler;
 import io.listguard.server.rpc.TokenSigner;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -51,6 +51,7 @@ import java.util.function.UnaryOperator;
 public final class IndexServices implements AutoCloseable {
   private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(5);
 
+  private final Scheduler scheduler;
   private final long incarnation;
   private final Map<String, String> storeSettings;
   private final ObjectStore store;
@@ -75,6 +76,7 @@ public final class IndexServices implements AutoCloseable {
       ObjectStore store,
       MeterRegistry metrics) {
     incarnation = settings.get(NodeSettings.INCARNATION);
+    this.scheduler = scheduler;
     this.store = store;
     memoryBudget = new MemoryBudget(scheduler, Runtime.getRuntime().maxMemory());
     metrics.gauge(
@@ -181,7 +183,7 @@ public final class IndexServices implements AutoCloseable {
             storeSettings.getOrDefault(S3Config.BUCKET.key(), ""),
             storeSettings.getOrDefault(S3Config.ENDPOINT.key(), ""),
             store,
-            filters.apply(this::dispatchRequest)));
+            new SharedRemovalHandler(scheduler, namespace, filters.apply(this::dispatchRequest))));
   }
 
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(
@@ -205,14 +207,11 @@ public final class IndexServices implements AutoCloseable {
                   .checkStoreClock()
                   .thenCompose(
                       unused ->
-                          namespace.mutate(
+                          namespace.commitMutation(
                               request.getMutation(),
                               principal.getTokenId(),
                               mayBeFromGateway(principal, request),
-                              AdmissionControl.getWaitTimeout(request),
-                              request.hasReplyTimeoutMillis()
-                                  ? Duration.ofMillis(request.getReplyTimeoutMillis())
-                                  : AdmissionControl.getWaitTimeout(request))),
+                              AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
           listings

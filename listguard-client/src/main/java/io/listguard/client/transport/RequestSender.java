@@ -5,6 +5,8 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.rpc.RpcChannel;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcTransport;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +49,10 @@ public final class RequestSender implements AutoCloseable {
   private final RequestSender origin;
 
   private final Set<Runnable> delayedReturns = ConcurrentHashMap.newKeySet();
+
+  /** In a deferring view and in its own views, when the last return delay ends. */
+  private final @Nullable AtomicLong deferredEndNanos;
+
   private volatile @Nullable Failover failover;
   private volatile long lastLatencyNanos;
 
@@ -64,6 +72,7 @@ public final class RequestSender implements AutoCloseable {
     clusterTime = new AtomicReference<>(new ClusterTime(0, 0, 0));
     decorator = request -> {};
     origin = this;
+    deferredEndNanos = null;
   }
 
   /**
@@ -71,6 +80,14 @@ public final class RequestSender implements AutoCloseable {
    * change it, or refuse it by throwing.
    */
   public RequestSender(RequestSender origin, Consumer<Request.Builder> decorator) {
+    this(origin, decorator, origin.deferredEndNanos);
+  }
+
+  private RequestSender(
+      RequestSender origin,
+      Consumer<Request.Builder> decorator,
+      @Nullable AtomicLong deferredEndNanos) {
+    this.deferredEndNanos = deferredEndNanos;
     this.origin = origin.origin;
     this.decorator = origin.decorator.andThen(decorator);
     scheduler = origin.scheduler;
@@ -78,6 +95,17 @@ public final class RequestSender implements AutoCloseable {
     discoversNodes = origin.discoversNodes;
     nodes = origin.nodes;
     clusterTime = origin.clusterTime;
+  }
+
+  /** Returns a view whose requests leave their return delays to {@link #awaitDeferredDelays}. */
+  public RequestSender createDeferringView() {
+    return new RequestSender(this, request -> {}, new AtomicLong(scheduler.nanoTime()));
+  }
+
+  /** Completes when the return delays of the answered requests of a deferring view have ended. */
+  public CompletableFuture<Void> awaitDeferredDelays() {
+    return origin.sleepUnlessClosed(
+        deferredEndNanos == null ? 0 : deferredEndNanos.get() - scheduler.nanoTime());
   }
 
   /**
@@ -95,17 +123,35 @@ public final class RequestSender implements AutoCloseable {
     decorator.accept(request);
     return new RetriedCall(origin, RpcMessage.of(request.build()), policy)
         .start()
-        .thenCompose(origin::delayReturn);
+        .thenCompose(this::delayReturn);
   }
 
   /** Waits until the store dates new objects after those that the request covers. */
   private CompletableFuture<RpcMessage<Response>> delayReturn(RpcMessage<Response> reply) {
-    long seconds =
-        Math.max(
-            reply.message().getMutation().getReturnDelaySeconds(),
-            reply.message().getOverlay().getReturnDelaySeconds());
-    if (seconds == 0) {
+    long delayNanos = getReturnDelayNanos(reply.message());
+    if (delayNanos <= 0) {
       return CompletableFuture.completedFuture(reply);
+    }
+    if (deferredEndNanos == null) {
+      return origin.sleepUnlessClosed(delayNanos).thenApply(unused -> reply);
+    }
+    deferredEndNanos.accumulateAndGet(
+        scheduler.nanoTime() + delayNanos, (known, end) -> end - known > 0 ? end : known);
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  private static long getReturnDelayNanos(Response response) {
+    MutationResponse mutation = response.getMutation();
+    OverlayResponse overlay = response.getOverlay();
+    return TimeUnit.MILLISECONDS.toNanos(
+        response.hasMutation()
+            ? 1000 * mutation.getReturnDelaySeconds() - mutation.getReturnDelaySurplusMillis()
+            : 1000 * overlay.getReturnDelaySeconds() - overlay.getReturnDelaySurplusMillis());
+  }
+
+  private CompletableFuture<Void> sleepUnlessClosed(long nanos) {
+    if (nanos <= 0) {
+      return CompletableFuture.completedFuture(null);
     }
     var delay = new CompletableFuture<Void>();
     Runnable endDelay = () -> delay.complete(null);
@@ -113,9 +159,9 @@ public final class RequestSender implements AutoCloseable {
     if (isClosed()) {
       endDelay.run();
     } else {
-      scheduler.schedule(Duration.ofSeconds(seconds), endDelay);
+      scheduler.schedule(Duration.ofNanos(nanos), endDelay);
     }
-    return delay.thenRun(() -> delayedReturns.remove(endDelay)).thenApply(unused -> reply);
+    return delay.thenRun(() -> delayedReturns.remove(endDelay));
   }
 
   /** Returns the {@link Scheduler#nanoTime} at which an operation that starts now times out. */

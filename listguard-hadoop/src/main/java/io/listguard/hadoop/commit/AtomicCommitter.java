@@ -65,6 +65,10 @@ public class AtomicCommitter extends FileOutputCommitter {
   private final int jobAttempt;
   private final String jobAttemptPath;
   private final Move jobMarker;
+
+  /** Lets the job commit and its cleanup share one wait in a shared directory. */
+  private final ListGuardClient commitClient;
+
   private final MarkedBatch jobCommit;
   private final Path attemptDirectory;
   private volatile JobState state = JobState.INITIAL;
@@ -88,7 +92,8 @@ public class AtomicCommitter extends FileOutputCommitter {
     String jobPath = fileSystem.toClientPath(jobDirectory);
     jobAttemptPath = jobPath + "/" + JobDirectories.formatAttemptName(jobAttempt);
     jobMarker = new Move(getStagingPath("sealed"), jobPath + "/_published");
-    jobCommit = new MarkedBatch(client, jobMarker);
+    commitClient = client.createDeferringView();
+    jobCommit = new MarkedBatch(commitClient, jobMarker);
     attemptDirectory =
         new Path(
             jobDirectory,
@@ -289,9 +294,16 @@ public class AtomicCommitter extends FileOutputCommitter {
     state = JobState.PUBLISHED;
     SparkJobIds.setJobId(outputDirectory, null);
     try {
-      fileSystem.delete(jobDirectory, /* recursive= */ true);
-    } catch (IOException e) {
-      LOG.warn("The job is committed, but {} was not deleted", jobDirectory, e);
+      commitClient.delete(fileSystem.toClientPath(jobDirectory), DeleteMode.RECURSIVE);
+    } catch (ListGuardException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        LOG.warn("The job is committed, but {} was not deleted", jobDirectory, e);
+      }
+    }
+    try {
+      commitClient.awaitDeferredWaits();
+    } catch (ListGuardException e) {
+      LOG.warn("The job is committed, but its wait for direct writers was interrupted", e);
     }
   }
 

@@ -201,8 +201,9 @@ public record StatusReport(String summary, List<Section> sections) {
             .collect(
                 Collectors.toMap(CallerWaits::getPath, waits -> waits, StatusReport::addWaits));
     return new Section(
-        "Waits for direct writers",
-        List.of("Calls", "Total wait", "If no producer writes there directly, run"),
+        "Shared directories",
+        List.of(
+            "Waits for direct writers", "Total time", "If no producer writes there directly, run"),
         waitsByPath.values().stream()
             .sorted(Comparator.comparingLong(CallerWaits::getTotalMillis).reversed())
             .limit(MAX_WAIT_ROW_COUNT)

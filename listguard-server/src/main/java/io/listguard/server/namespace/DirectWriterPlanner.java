@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -25,6 +26,7 @@ final class DirectWriterPlanner {
   private final Transaction transaction;
   private final long timestamp;
   private final List<NamespaceChange.PrefixHidden> hiddenPrefixes = new ArrayList<>();
+  private final List<String> deletedPrefixes = new ArrayList<>();
 
   DirectWriterPlanner(
       Index index,
@@ -42,6 +44,13 @@ final class DirectWriterPlanner {
   /** The listener gets {@code hidden} only if its path is shared. */
   void addHiddenPrefix(NamespaceChange.PrefixHidden hidden) {
     hiddenPrefixes.add(hidden);
+  }
+
+  /** Records the recursive delete of a directory. Early DELETEs cover only its own prefix. */
+  void addDeletedDirectory(Position position, DirectoryEntry directory) {
+    if (directory.getBackingPrefix().equals(position.toPath().toPrefix())) {
+      deletedPrefixes.add(directory.getBackingPrefix());
+    }
   }
 
   /** Returns {@code response} with the cutoff and the mode of the planned steps. */
@@ -78,14 +87,21 @@ final class DirectWriterPlanner {
               return shared.isEmpty()
                   ? completedFuture(response)
                   : needsReturnDelay(shared, modes)
-                      .thenApply(
-                          needed ->
-                              response.toBuilder()
-                                  .setSharedRemoval(true)
-                                  .setCutoffEpochSecond(
-                                      needed ? transaction.getLatestRemovalSecond() : 0)
-                                  .build());
+                      .thenCompose(needed -> markShared(response, needed));
             });
+  }
+
+  private CompletableFuture<MutationResponse> markShared(
+      MutationResponse response, boolean needsReturnDelay) {
+    MutationResponse.Builder shared = response.toBuilder().setSharedRemoval(true);
+    if (needsReturnDelay) {
+      shared.setCutoffEpochSecond(transaction.getLatestRemovalSecond());
+    }
+    return needsReturnDelay && !deletedPrefixes.isEmpty()
+        ? listener
+            .isLargeDelete(deletedPrefixes)
+            .thenApply(large -> shared.setLargeDelete(large).build())
+        : completedFuture(shared.build());
   }
 
   private static boolean isShared(ModeTable modes, NamespacePath path, StoreTime now) {

@@ -431,6 +431,9 @@ final class MutationPlanner {
     }
     Removal.Kind kind =
         recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
+    if (recursive) {
+      directWriters.addDeletedDirectory(position, entry.getDirectory());
+    }
     PathResolver.deleteLink(transaction, recordMove(entry));
     removedDirectories.add(position.toPath());
     applyRemoval(new NamespaceChange.Removed(position, entry, storeTime.toRemoval(kind), replaced));

@@ -31,6 +31,14 @@ public interface NamespaceListener extends StoreRecords {
     return CompletableFuture.completedFuture(ModeTable.EMPTY);
   }
 
+  /**
+   * Returns whether the store lists too many objects under {@code prefixes} to delete them before a
+   * reply. It never fails.
+   */
+  default CompletableFuture<Boolean> isLargeDelete(List<String> prefixes) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** Records that a removal of {@code path} has waited for direct writers. */
   default void recordWait(NamespacePath path, Duration duration) {}
 
@@ -78,7 +86,8 @@ public interface NamespaceListener extends StoreRecords {
    * Completes when the reply to a mutation that has applied {@code deletes} may be sent, or after
    * {@code timeout}. It never fails. Returns the store date after which the call may return, or 0.
    *
-   * @param cutoffSecond the {@code cutoff_epoch_second} of the reply
+   * @param cutoffSecond the {@code cutoff_epoch_second} of the reply, or 0 to leave directories to
+   *     the reconciler
    */
   default CompletableFuture<Long> finishDeletes(
       List<Delete> deletes, long cutoffSecond, Duration timeout) {

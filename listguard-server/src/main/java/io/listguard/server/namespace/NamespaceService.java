@@ -143,26 +143,23 @@ public final class NamespaceService {
             });
   }
 
-  /** Applies a mutation whose reply timeout is {@code conflictTimeout}. */
+  /** Runs {@link #commitMutation} and {@link #finishMutation}, each with {@code timeout}. */
   public CompletableFuture<MutationResponse> mutate(
-      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
-    return mutate(request, principal, fromGateway, conflictTimeout, conflictTimeout);
+      MutationRequest request, String principal, boolean fromGateway, Duration timeout) {
+    long startNanos = scheduler.nanoTime();
+    return commitMutation(request, principal, fromGateway, timeout)
+        .thenCompose(response -> finishMutation(request, response, startNanos, timeout));
   }
 
   /**
-   * Applies a mutation at most once.
+   * Applies a mutation at most once. The response must pass {@link #finishMutation}.
    *
    * @param principal names the authenticated caller
    * @param fromGateway whether a delete is subject to {@link ProtectedPaths#checkS3Delete}
    * @param conflictTimeout how long conflicts are retried before the result is {@code OVERLOADED}
-   * @param replyTimeout how long the reply waits for the copies and deletes that must precede it
    */
-  public CompletableFuture<MutationResponse> mutate(
-      MutationRequest request,
-      String principal,
-      boolean fromGateway,
-      Duration conflictTimeout,
-      Duration replyTimeout) {
+  public CompletableFuture<MutationResponse> commitMutation(
+      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
     Supplier<CompletableFuture<MutationResponse>> call =
         () ->
             new MutationCall(
@@ -173,17 +170,23 @@ public final class NamespaceService {
                     new MutationPlanner.Caller(principal, fromGateway),
                     conflictTimeout)
                 .run();
-    long startNanos = scheduler.nanoTime();
-    CompletableFuture<MutationResponse> applied =
-        request.hasBatch()
-            ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
-            : Futures.call(call);
-    return applied.thenCompose(
-        response ->
-            response.getSharedRemoval()
-                ? new SharedRemoval(scheduler, listener, request, startNanos, replyTimeout)
-                    .finishCall(response)
-                : CompletableFuture.completedFuture(response));
+    return request.hasBatch()
+        ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
+        : Futures.call(call);
+  }
+
+  /**
+   * Waits for the copies and deletes that must precede the reply to a removal in a shared
+   * directory, and adds its return delay.
+   *
+   * @param startNanos when the request arrived, from which {@code replyTimeout} counts
+   */
+  public CompletableFuture<MutationResponse> finishMutation(
+      MutationRequest request, MutationResponse response, long startNanos, Duration replyTimeout) {
+    return response.getSharedRemoval()
+        ? new SharedRemoval(scheduler, listener, request, startNanos, replyTimeout)
+            .finishCall(response)
+        : CompletableFuture.completedFuture(response);
   }
 
   /** A resent batch shares the result of its running copy, because planning it takes seconds. */

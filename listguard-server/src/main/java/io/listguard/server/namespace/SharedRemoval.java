@@ -34,17 +34,24 @@ record SharedRemoval(
     return copySources()
         .thenCompose(
             renameSecond ->
-                deleteObjects(response.getCutoffEpochSecond())
+                deleteObjects(response.getLargeDelete() ? 0 : response.getCutoffEpochSecond())
                     .thenApply(deleteSecond -> Math.max(renameSecond, deleteSecond)))
         .thenApply(
             second -> {
               long cutoffSecond = Math.max(second, response.getCutoffEpochSecond());
-              long delaySeconds = listener.estimateStoreTime().getSecondsUntilAfter(cutoffSecond);
+              StoreTime now = listener.estimateStoreTime();
+              long delaySeconds = now.getSecondsUntilAfter(cutoffSecond);
+              int surplusMillis = delaySeconds == 0 ? 0 : now.elapsedMillis();
               if (cutoffSecond != 0) {
                 recordWait(
-                    Duration.ofSeconds(delaySeconds).plusNanos(scheduler.nanoTime() - commitNanos));
+                    Duration.ofSeconds(delaySeconds)
+                        .minusMillis(surplusMillis)
+                        .plusNanos(scheduler.nanoTime() - commitNanos));
               }
-              return response.toBuilder().setReturnDelaySeconds(delaySeconds).build();
+              return response.toBuilder()
+                  .setReturnDelaySeconds(delaySeconds)
+                  .setReturnDelaySurplusMillis(surplusMillis)
+                  .build();
             });
   }
 

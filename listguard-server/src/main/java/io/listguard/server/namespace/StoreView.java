@@ -1,13 +1,9 @@
 package io.listguard.server.namespace;
 
-import io.listguard.common.ConcurrencyLimiter;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.HashSet;
-import java.util.Queue;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListPages;
@@ -25,11 +21,14 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.coordinator.Index;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 
 /**
@@ -139,6 +138,7 @@ public final class StoreView {
     int minRangeSize =
         Math.max(
             DirectoryMarkers.getKeyForms(prefix).size(), targets.size() / MAX_RANGES_PER_DIRECTORY);
+    recordListing(prefix);
     long since = index.getLatestTimestamp();
     Queue<ListPage> matches = new ConcurrentLinkedQueue<>();
     CompletableFuture<List<ListPage>> filtered =
@@ -269,9 +269,7 @@ public final class StoreView {
     if (Utf8.encodedLength(request.prefix()) > ObjectStore.MAX_KEY_BYTES) {
       return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
     }
-    if (cutoffSecond == StoreRecords.NO_CUTOFF) {
-      records.recordListing(request.prefix());
-    }
+    recordListing(request.prefix());
     long since = index.getLatestTimestamp();
     return Futures.recover(
         store
@@ -279,6 +277,12 @@ public final class StoreView {
             .thenCompose(page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)),
         ObjectStoreException.class,
         failure -> CompletableFuture.failedFuture(toRequestException(failure)));
+  }
+
+  private void recordListing(String prefix) {
+    if (cutoffSecond == StoreRecords.NO_CUTOFF) {
+      records.recordListing(prefix);
+    }
   }
 
   public static RequestException toRequestException(Throwable failure) {

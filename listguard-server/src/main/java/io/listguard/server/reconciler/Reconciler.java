@@ -512,8 +512,7 @@ public final class Reconciler implements AutoCloseable {
                       result.getFoundUnlisted()
                           ? CompletableFuture.completedFuture(result)
                           : createUnlistedDeleter()
-                              .findReturnDelay(request.getDeleteUnlisted())
-                              .thenApply(result::setReturnDelaySeconds));
+                              .addReturnDelay(request.getDeleteUnlisted(), result));
       case GET_STORE_TIME ->
           createUnlistedDeleter().getLatestSecond().thenApply(response::setStoreEpochSecond);
       case CHANGE_MODE ->

@@ -40,6 +40,7 @@ import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
+import io.listguard.server.reconciler.delete.DeleteSizeCheck;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -158,6 +159,11 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public CompletableFuture<ModeTable> readModes() {
     return modes.readTable();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isLargeDelete(List<String> prefixes) {
+    return new DeleteSizeCheck(recorder.scheduler(), probe).isLargeDelete(prefixes);
   }
 
   @Override

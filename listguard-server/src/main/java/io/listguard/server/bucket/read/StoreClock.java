@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreClock {
   private static final Duration REUSE_INTERVAL = Duration.ofMillis(250);
   private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final long NANOS_PER_MILLISECOND = 1_000_000;
 
   /** A reading is rounded down to a second, and its request may take the rest. */
   private static final long MAX_UNCERTAINTY_NANOS = Duration.ofMillis(1500).toNanos();
@@ -140,9 +141,11 @@ public final class StoreClock {
       return StoreTime.UNKNOWN;
     }
     Bounds now = known.advanceTo(scheduler.nanoTime());
+    long earliestNanos = now.lowerNanos - margin.toNanos();
     return new StoreTime(
-        Math.floorDiv(now.lowerNanos - margin.toNanos(), NANOS_PER_SECOND),
-        Math.floorDiv(now.upperNanos + margin.toNanos(), NANOS_PER_SECOND));
+        Math.floorDiv(earliestNanos, NANOS_PER_SECOND),
+        Math.floorDiv(now.upperNanos + margin.toNanos(), NANOS_PER_SECOND),
+        (int) (Math.floorMod(earliestNanos, NANOS_PER_SECOND) / NANOS_PER_MILLISECOND));
   }
 
   /** Returns whether the store shows every write that it dates up to {@code epochSecond}. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.RetainedTombstones;
@@ -45,14 +46,12 @@ public record UnlistedDeleter(
                                 request, Math.min(second, request.getEpochSecond()), fromGateway)));
   }
 
-  /**
-   * Returns {@code OverlayResponse.return_delay_seconds} for {@code request}, which has found
-   * nothing.
-   */
-  public CompletableFuture<Long> findReturnDelay(UnlistedDelete request) {
+  /** Returns {@code response} with the return delay of {@code request}, which has found nothing. */
+  public CompletableFuture<OverlayResponse.Builder> addReturnDelay(
+      UnlistedDelete request, OverlayResponse.Builder response) {
     NamespacePath path = NamespacePath.parse(request.getPath());
     return request.getMarker()
-        ? completedFuture(0L)
+        ? completedFuture(response)
         : modes
             .readTable()
             .thenCompose(
@@ -63,10 +62,14 @@ public record UnlistedDeleter(
             .thenApply(
                 merged -> {
                   StoreTime now = clock.estimateTime();
-                  return merged
-                      ? now.getSecondsUntilAfter(
-                          Math.min(request.getEpochSecond(), now.latestSecond()))
-                      : 0;
+                  long delaySeconds =
+                      now.getSecondsUntilAfter(
+                          Math.min(request.getEpochSecond(), now.latestSecond()));
+                  return merged && delaySeconds > 0
+                      ? response
+                          .setReturnDelaySeconds(delaySeconds)
+                          .setReturnDelaySurplusMillis(now.elapsedMillis())
+                      : response;
                 });
   }
 

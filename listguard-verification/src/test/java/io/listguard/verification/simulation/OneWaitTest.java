@@ -1,0 +1,123 @@
+package io.listguard.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.listguard.client.Batch;
+import io.listguard.client.DeleteMode;
+import io.listguard.client.ListGuardClient;
+import io.listguard.common.Settings;
+import io.listguard.gateway.GatewayBackends;
+import io.listguard.s3api.S3Backend;
+import io.listguard.s3api.S3Operation;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.common.SimulatedScheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A removal in a shared directory waits once for the store's clock, and not less. */
+class OneWaitTest {
+  private static final Duration LAG = Duration.ofSeconds(8);
+  private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+
+  /** In simulated time. One wait is at least twice the clock margin, so two take this long. */
+  private static final Duration TWO_WAITS = Duration.ofSeconds(4);
+
+  private final SimulatedScheduler world = new SimulatedScheduler(0);
+  private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final Deployment deployment =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS);
+  private final Deployment.Client process =
+      deployment.startClient(0, /* singleNode= */ false, Duration.ofSeconds(9));
+  private final ListGuardClient client = process.api();
+  private final S3Backend gateway =
+      GatewayBackends.createBackend(
+          client, deployment.connectStore(process.process()), process.process());
+
+  private void writeObjects(List<String> keys) {
+    keys.forEach(key -> bucket.putObject(key, "first job"));
+    world.runFor(LAG.multipliedBy(4));
+  }
+
+  /** Asserts that {@code call} waits once, and covers no write of {@code key} after its return. */
+  private void assertOneWait(String key, Supplier<CompletableFuture<?>> call) {
+    long startNanos = world.nanoTime();
+    world.await(call.get());
+    assertThat(Duration.ofNanos(world.nanoTime() - startNanos)).isLessThan(TWO_WAITS);
+
+    bucket.putObject(key, "second job");
+    world.runFor(LAG.multipliedBy(30));
+    assertThat(bucket.getContents()).containsEntry(key, "second job");
+    assertThat(world.await(client.existsAsync("/" + key))).as("%s is listed", key).isTrue();
+  }
+
+  /** The wait ends within a millisecond of a second on the store's clock, whatever the phase. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750})
+  void recursiveDelete(int phaseMillis) {
+    writeObjects(List.of("t/day/part", "t/kept"));
+
+    world.runFor(Duration.ofMillis(phaseMillis));
+
+    assertOneWait("t/day/later", () -> client.deleteAsync("/t/day", DeleteMode.RECURSIVE));
+  }
+
+  @Test
+  void deleteObjectsWithItsEmptiedParents() {
+    List<String> keys = IntStream.range(0, 100).mapToObj(day -> "t/a/" + day + "/part").toList();
+    writeObjects(keys);
+
+    assertOneWait(
+        keys.get(0),
+        () ->
+            gateway.deleteObjects(
+                keys.stream().map(key -> new S3Backend.DeleteTarget(key, null)).toList()));
+    assertThat(bucket.getContents().keySet()).filteredOn(keys::contains).hasSize(1);
+  }
+
+  @Test
+  void renameObjectWithItsEmptiedParents() {
+    writeObjects(List.of("t/a/b/part"));
+
+    assertOneWait(
+        "t/a/b/part",
+        () -> gateway.renameObject("t/a/b/part", "u/v/part", S3Backend.WriteCondition.NONE));
+    assertThat(bucket.getContents()).containsEntry("u/v/part", "first job");
+  }
+
+  @Test
+  void callsOfADeferringView() {
+    writeObjects(List.of("t/a/part", "t/b/part", "t/kept"));
+    ListGuardClient view = client.createDeferringView();
+
+    assertOneWait(
+        "t/b/later",
+        () ->
+            view.deleteAsync("/t/a", DeleteMode.RECURSIVE)
+                .thenCompose(unused -> view.renameAsync("/t/b", "/t/a"))
+                .thenCompose(unused -> view.awaitDeferredWaitsAsync()));
+  }
+
+  @Test
+  void largeDeleteSendsNoDeleteBeforeItsReply() {
+    writeObjects(IntStream.range(0, 5002).mapToObj(i -> "t/" + i % 2 + "/" + i).toList());
+    long copyCount = bucket.getRequestCount(S3Operation.COPY);
+    var batch =
+        new Batch().delete("/t/0", DeleteMode.RECURSIVE).delete("/t/1", DeleteMode.RECURSIVE);
+
+    assertOneWait(
+        "t/0/later",
+        () -> client.applyAsync(batch).thenRun(() -> assertThat(countObjects()).isEqualTo(5002)));
+    assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(copyCount);
+    assertThat(countObjects()).isOne();
+  }
+
+  private long countObjects() {
+    return bucket.getControl().listTruth("t/").size();
+  }
+}
