@@ -15,6 +15,7 @@ import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Slot;
@@ -56,8 +57,14 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
             operation.getEpoch(),
             index.getPartitionCount()));
     transaction.requireUnmoved(position.parent().pathIds(), operation.getResolvedTimestamp());
-    MutationResponse response =
-        request.hasCreateFile()
+    if (DirectoryIds.isBacked(slot.directoryId())) {
+      // The sender has found it exclusive. Until its import, the store may have the name.
+      ModeTable.requireUnchanged(transaction, operation.getResolvedTimestamp());
+      if (existing == null) {
+        transaction.requireMerged(slot, false);
+      }
+    }
+    MutationResponse response = request.hasCreateFile()
             ? createFile(transaction, position, existing, operation)
             : deleteFile(transaction, position, existing, request.getDelete());
     ResultLog.logResult(

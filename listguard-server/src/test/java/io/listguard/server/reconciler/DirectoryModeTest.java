@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.listguard.protocol.wire.CallerWaits;
+import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.Explanation.IndexState;
 import io.listguard.protocol.wire.Finding;
@@ -21,11 +22,13 @@ import io.listguard.protocol.wire.Rename;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +53,11 @@ class DirectoryModeTest {
 
   private MutationResponse deletePath(String path) {
     var delete = Delete.newBuilder().setTarget(fixture.resolveTarget(path)).setRecursive(true);
+    return fixture.applyMutation(MutationRequest.newBuilder().setDelete(delete));
+  }
+
+  private MutationResponse deleteFile(String path) {
+    var delete = Delete.newBuilder().setTarget(fixture.resolveTarget(path));
     return fixture.applyMutation(MutationRequest.newBuilder().setDelete(delete));
   }
 
@@ -125,6 +133,40 @@ class DirectoryModeTest {
             "t/b/f",
             "t/c/g",
             "t/b/g"));
+  }
+
+  @Test
+  void leaderPlansTheCreatesAndDeletesOfAnImportedExclusiveDirectory() {
+    fixture.adoptPath("/t");
+    listDirectory("/t/a");
+    fixture.awaitIdle("/");
+    long directoryId = fixture.resolveTarget("/t/a/f").getParent().getDirectoryId();
+    List<PartitionRequest> peerRequests = new ArrayList<>();
+    fixture.cluster.setRequestFilter(
+        request -> {
+          peerRequests.add(request.getPartition());
+          return request;
+        });
+
+    for (int i = 0; i < 10; i++) {
+      fixture.putFile("/t/a/new", "new");
+      assertExclusive(deleteFile("/t/a/new"));
+    }
+
+    assertThat(peerRequests)
+        .anyMatch(PartitionRequest::hasOperation)
+        .noneMatch(request -> request.getReadShard().getDirectoryId() == directoryId);
+    fixture.releasePath("/t");
+    assertThat(deleteFile("/t/a/f").getSharedRemoval()).isTrue();
+  }
+
+  @Test
+  void exclusiveCreateFindsAFileThatHasNotBeenImported() {
+    fixture.adoptPath("/t");
+    var create = CreateFile.newBuilder().setTarget(fixture.resolveTarget("/t/a/f"));
+
+    assertThatThrownBy(() -> fixture.applyMutation(MutationRequest.newBuilder().setCreateFile(create)))
+        .hasMessageContaining("exists");
   }
 
   @Test
