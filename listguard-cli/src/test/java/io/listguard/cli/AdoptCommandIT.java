@@ -71,7 +71,9 @@ class AdoptCommandIT {
               request -> admin.sendOverlay(request, TIMEOUT),
               Uninterruptibles::sleepUninterruptibly,
               progress -> {});
-      assertThat(fsck.findHiddenKeys("/lake")).map(Finding::getPath).containsExactly("/lake/sales/late");
+      assertThat(fsck.findHiddenKeys("/lake"))
+          .map(Finding::getPath)
+          .containsExactly("/lake/sales/late");
       assertThat(runCommand(cluster, "ls", "/lake/sales"))
           .isEqualTo("/lake/sales/c\n/lake/sales/unused/\n");
       runCommand(cluster, "release", "/lake");

@@ -384,6 +384,21 @@ final class GatewayBucket implements S3Backend {
   public CompletableFuture<List<CompletableFuture<Void>>> deleteObjects(
       List<DeleteTarget> targets) {
     RequestGuard guard = getGuard(S3Operation.DELETE_OBJECTS, "", WriteCondition.NONE);
+    return guard.awaitWaits(applyDeletes(targets, guard));
+  }
+
+  @Override
+  public CompletableFuture<AppliedDelete> applyDelete(DeleteTarget target) {
+    RequestGuard guard = getGuard(S3Operation.DELETE_OBJECTS, "", WriteCondition.NONE);
+    CompletableFuture<Void> result =
+        applyDeletes(List.of(target), guard).thenCompose(results -> results.get(0));
+    return result
+        .exceptionallyCompose(failure -> guard.awaitWaits(result))
+        .thenApply(unused -> new AppliedDelete(guard.getClient().awaitDeferredWaitsAsync()));
+  }
+
+  private CompletableFuture<List<CompletableFuture<Void>>> applyDeletes(
+      List<DeleteTarget> targets, RequestGuard guard) {
     var deletion = new ObjectDeletion(guard.getClient(), scheduler, /* keptDepth= */ 0);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     List<CompletableFuture<Void>> conditional = new ArrayList<>();
@@ -405,11 +420,10 @@ final class GatewayBucket implements S3Backend {
                       : CompletableFuture.completedFuture(null)));
     }
     // The conditional deletes add their parents first.
-    return guard.awaitWaits(
-        CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))
-            .exceptionally(reportedPerKey -> null)
-            .thenCompose(unused -> deletion.deleteAll())
-            .thenApply(unused -> results));
+    return CompletableFuture.allOf(conditional.toArray(CompletableFuture[]::new))
+        .exceptionally(reportedPerKey -> null)
+        .thenCompose(unused -> deletion.deleteAll())
+        .thenApply(unused -> results);
   }
 
   private CompletableFuture<Void> deleteIfMatch(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import io.listguard.client.ClientBuilder;
 import io.listguard.client.CreateOptions;
@@ -527,11 +528,39 @@ class GatewayRequestsIT {
   @CsvSource({"aws-sdk-cpp/1.11.747 ua/2.1", "aws-sdk-rust/1.3.8 os/linux"})
   void forkedClientsWithOneInvocationIdMakeTwoCalls(String userAgent) {
     var headers = Map.of("amz-sdk-invocation-id", "inherited", "user-agent", userAgent);
+    // The delete of an emptied top-level directory would wait, and so have another status.
+    putText("forked/kept", "content");
     for (int worker = 0; worker < 2; worker++) {
       putText("forked/file", "content");
       assertStatus(204, "DELETE", "forked/file", headers);
-      assertThat(listKeys("forked/")).isEmpty();
+      assertThat(listKeys("forked/")).containsExactly("forked/kept");
     }
+  }
+
+  @Test
+  void deleteOfTheCppSdkInASharedDirectoryHasABodyThatEndsAfterTheWait() {
+    fixture
+        .store()
+        .putObject(
+            put -> put.bucket(bucket).key("existing/file"), RequestBody.fromString("direct"));
+    var stopwatch = Stopwatch.createStarted();
+
+    var response =
+        s3.deleteObject(
+            delete ->
+                delete
+                    .bucket(bucket)
+                    .key("existing/file")
+                    .overrideConfiguration(
+                        options ->
+                            options.addApiName(api -> api.name("aws-sdk-cpp").version("1.11"))));
+
+    assertThat(response.sdkHttpResponse().statusCode()).isEqualTo(200);
+
+    assertThat(stopwatch.elapsed())
+        .as("twice the clock margin")
+        .isGreaterThan(Duration.ofSeconds(2));
+    assertThat(listKeys("existing/")).isEmpty();
   }
 
   @Test

@@ -198,8 +198,7 @@ final class Exchange {
         yield objects.copyObject(request, operation == S3Operation.COPY_PART);
       }
       case RENAME -> objects.renameObject(request);
-      case DELETE ->
-          backend.deleteObject(request.getDeleteTarget()).thenApply(unused -> new S3Response(204));
+      case DELETE -> new DeleteRequests(backend).deleteObject(request);
       case DELETE_OBJECTS -> bucket.deleteObjects(parseDocument());
       case CREATE_UPLOAD -> objects.createUpload(request);
       case COMPLETE_UPLOAD -> objects.completeUpload(request, parseDocument());

@@ -127,6 +127,15 @@ public interface S3Backend {
   /** Succeeds for an absent key if the target has no condition. */
   CompletableFuture<Void> deleteObject(DeleteTarget target);
 
+  /** A delete that has succeeded, but whose response must not end before {@code remainingWait}. */
+  record AppliedDelete(CompletableFuture<Void> remainingWait) {}
+
+  /** As {@link #deleteObject}, but completes before any wait that follows the delete. */
+  default CompletableFuture<AppliedDelete> applyDelete(DeleteTarget target) {
+    return deleteObject(target)
+        .thenApply(unused -> new AppliedDelete(CompletableFuture.completedFuture(null)));
+  }
+
   default CompletableFuture<Void> deleteObject(String key) {
     return deleteObject(new DeleteTarget(key, null));
   }

@@ -100,7 +100,7 @@ final class DirectWriterPlanner {
     return needsReturnDelay && !deletedPrefixes.isEmpty()
         ? listener
             .isLargeDelete(deletedPrefixes)
-            .thenApply(large -> shared.setLargeDelete(large).build())
+            .thenApply(large -> shared.setScansSubtrees(!large).build())
         : completedFuture(shared.build());
   }
 

@@ -64,7 +64,8 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
         transaction.requireMerged(slot, false);
       }
     }
-    MutationResponse response = request.hasCreateFile()
+    MutationResponse response =
+        request.hasCreateFile()
             ? createFile(transaction, position, existing, operation)
             : deleteFile(transaction, position, existing, request.getDelete());
     ResultLog.logResult(

@@ -40,20 +40,29 @@ record OperationSender(Index index, PathResolver paths, NamespaceListener listen
     long directoryId = target.handle().getDirectoryId();
     Layout layout = index.getLayout(directoryId);
     // The result of a request from before a split may be logged in another shard.
-    if (directoryId == DirectoryIds.ROOT || request.getRequestId().getTimestamp() < layout.epoch()) {
+    if (directoryId == DirectoryIds.ROOT
+        || request.getRequestId().getTimestamp() < layout.epoch()) {
       return completedFuture(Optional.empty());
     }
     if (!DirectoryIds.isBacked(directoryId)) {
       return routeOperation(request, target, principal, timestamp, layout);
     }
-    return listener.readModes().thenCompose(modes ->
-        modes.getMode(target.path().getParent(), listener.estimateStoreTime()) == DirectoryMode.EXCLUSIVE
-            ? routeOperation(request, target, principal, timestamp, layout)
-            : completedFuture(Optional.empty()));
+    return listener
+        .readModes()
+        .thenCompose(
+            modes ->
+                modes.getMode(target.path().getParent(), listener.estimateStoreTime())
+                        == DirectoryMode.EXCLUSIVE
+                    ? routeOperation(request, target, principal, timestamp, layout)
+                    : completedFuture(Optional.empty()));
   }
 
   private CompletableFuture<Optional<Routed>> routeOperation(
-      MutationRequest request, MutationInputs.Operand target, String principal, long timestamp, Layout layout) {
+      MutationRequest request,
+      MutationInputs.Operand target,
+      String principal,
+      long timestamp,
+      Layout layout) {
     long directoryId = target.handle().getDirectoryId();
     return paths
         .locate(target.path().getParent(), timestamp)

@@ -34,7 +34,7 @@ record SharedRemoval(
     return copySources()
         .thenCompose(
             renameSecond ->
-                deleteObjects(response.getLargeDelete() ? 0 : response.getCutoffEpochSecond())
+                deleteObjects(response.getScansSubtrees() ? response.getCutoffEpochSecond() : 0)
                     .thenApply(deleteSecond -> Math.max(renameSecond, deleteSecond)))
         .thenApply(
             second -> {

@@ -1,7 +1,5 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.server.importer.MissingObjectChecker;
-
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -39,6 +37,7 @@ import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.importer.FirstUseImporter;
 import io.listguard.server.importer.ImportScanner;
 import io.listguard.server.importer.Importer;
+import io.listguard.server.importer.MissingObjectChecker;
 import io.listguard.server.importer.ModeEditor;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.Periodic;
@@ -71,6 +70,7 @@ import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.reconciler.delete.DeletedSubtreeScanner;
 import io.listguard.server.reconciler.delete.DirectoryPurger;
+import io.listguard.server.reconciler.delete.EarlyDeleteBatcher;
 import io.listguard.server.reconciler.delete.UnlistedDeleter;
 import io.listguard.server.reconciler.prune.Pruner;
 import io.listguard.server.reconciler.prune.RetainedTombstoneSweeper;
@@ -242,7 +242,7 @@ public final class Reconciler implements AutoCloseable {
     listener.firstUseImporter = new FirstUseImporter(scheduler, config, importer);
     listener.copier =
         new RenamedSourceCopier(recorder, namespace, views, ownership, monitor, fallbackCopier);
-    listener.deleter =
+    var earlyDeleter =
         new AdoptedObjectDeleter(
             recorder,
             rowFinder,
@@ -252,6 +252,7 @@ public final class Reconciler implements AutoCloseable {
             new DeletedSubtreeScanner(recorder, namespace, rowFinder),
             fallbackCopier,
             createClaimSender(writer));
+    listener.deleter = new EarlyDeleteBatcher(scheduler, earlyDeleter);
     ClaimResolver claims = createClaimResolver(sender, writer, directoryLimiter);
     var staging =
         new StagingCollector(

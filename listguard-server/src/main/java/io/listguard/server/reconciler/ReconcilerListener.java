@@ -39,8 +39,8 @@ import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.copy.RenamedSourceCopier;
-import io.listguard.server.reconciler.delete.AdoptedObjectDeleter;
 import io.listguard.server.reconciler.delete.DeleteSizeCheck;
+import io.listguard.server.reconciler.delete.EarlyDeleteBatcher;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -64,7 +64,7 @@ public final class ReconcilerListener implements NamespaceListener {
   final WaitRecorder waits;
 
   /** Null until the reconciler has started. */
-  volatile @Nullable AdoptedObjectDeleter deleter;
+  volatile @Nullable EarlyDeleteBatcher deleter;
 
   volatile @Nullable RenamedSourceCopier copier;
   volatile @Nullable FirstUseImporter firstUseImporter;
@@ -197,7 +197,7 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public CompletableFuture<Long> finishDeletes(
       List<Delete> deletes, long cutoffSecond, Duration timeout) {
-    AdoptedObjectDeleter started = deleter;
+    EarlyDeleteBatcher started = deleter;
     return started == null
         ? CompletableFuture.completedFuture(0L)
         : started.deleteObjects(deletes, cutoffSecond, timeout);

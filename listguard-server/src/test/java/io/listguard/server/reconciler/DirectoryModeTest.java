@@ -165,7 +165,8 @@ class DirectoryModeTest {
     fixture.adoptPath("/t");
     var create = CreateFile.newBuilder().setTarget(fixture.resolveTarget("/t/a/f"));
 
-    assertThatThrownBy(() -> fixture.applyMutation(MutationRequest.newBuilder().setCreateFile(create)))
+    assertThatThrownBy(
+            () -> fixture.applyMutation(MutationRequest.newBuilder().setCreateFile(create)))
         .hasMessageContaining("exists");
   }
 

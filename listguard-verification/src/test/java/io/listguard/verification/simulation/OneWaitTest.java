@@ -6,12 +6,14 @@ import io.listguard.client.Batch;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.Settings;
+import io.listguard.common.SimulatedScheduler;
 import io.listguard.gateway.GatewayBackends;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Operation;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
-import io.listguard.common.SimulatedScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -101,6 +103,25 @@ class OneWaitTest {
             view.deleteAsync("/t/a", DeleteMode.RECURSIVE)
                 .thenCompose(unused -> view.renameAsync("/t/b", "/t/a"))
                 .thenCompose(unused -> view.awaitDeferredWaitsAsync()));
+  }
+
+  @Test
+  void concurrentDeletesShareTheirClaimsAndEachPrecedesItsReply() {
+    List<String> keys = IntStream.range(0, 60).mapToObj(i -> "t/" + i).toList();
+    writeObjects(keys);
+    ListGuardClient view = client.createDeferringView();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+
+    for (String key : keys) {
+      calls.add(
+          view.deleteAsync("/" + key, DeleteMode.RECURSIVE)
+              .thenRun(() -> assertThat(bucket.getContents()).doesNotContainKey(key)));
+      world.runFor(Duration.ofMillis(10));
+    }
+    calls.forEach(world::await);
+
+    // Without batches, each file has one claim for its fallback copy and one for its DELETE.
+    assertThat(deployment.cluster.countRows(Table.CLAIM)).isBetween(2, keys.size() / 2);
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.listguard.server.reconciler.delete;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -19,13 +21,13 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
-import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.index.format.Layout;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.ownership.BucketOwnership;
 import io.listguard.server.reconciler.copy.FallbackCopier;
@@ -40,7 +42,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 
 /**
  * Deletes the objects of a merged directory before the client's delete is answered.
@@ -166,21 +167,13 @@ public record AdoptedObjectDeleter(
     /** Returns false if a claim has conflicted. */
     private CompletableFuture<Boolean> tryDeleteSiblings(long directoryId, Set<String> keys) {
       Index index = recorder.index();
-      Function<String, RowAddress> locateRelease =
-          key ->
-              recorder
-                  .rowKeys()
-                  .locateRelease(
-                      index.getLayout(directoryId).getPartition(ReconcilerKeys.getLastName(key)),
-                      key);
       return index
           .takeTimestamp()
           .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
           .thenCompose(
               merged ->
                   merged
-                      ? rowFinder
-                          .findRows(keys, locateRelease)
+                      ? findReleases(index.getLayout(directoryId), keys)
                           .thenCompose(releases -> deleteReleased(keys, releases))
                       : completedFuture(true));
     }
@@ -270,6 +263,28 @@ public record AdoptedObjectDeleter(
                               ? recorder.scheduler().sleep(POLL_INTERVAL).thenApply(unused -> true)
                               : completedFuture(false)));
     }
+  }
+
+  /** A split that follows a delete leaves its release in the directory's first shard. */
+  private CompletableFuture<Map<String, StoredRow>> findReleases(Layout layout, Set<String> keys) {
+    return rowFinder
+        .findRows(
+            keys,
+            key ->
+                recorder
+                    .rowKeys()
+                    .locateRelease(layout.getPartition(ReconcilerKeys.getLastName(key)), key))
+        .thenCompose(
+            found ->
+                layout.epoch() == 0 || found.size() == keys.size()
+                    ? completedFuture(found)
+                    : findReleases(layout.rewindTo(0), Sets.difference(keys, found.keySet()))
+                        .thenApply(
+                            earlier ->
+                                ImmutableMap.<String, StoredRow>builder()
+                                    .putAll(found)
+                                    .putAll(earlier)
+                                    .buildOrThrow()));
   }
 
   /** The root is merged in every cluster, so there only an object of a producer counts. */
