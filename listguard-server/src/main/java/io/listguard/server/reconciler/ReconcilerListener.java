@@ -175,7 +175,8 @@ public final class ReconcilerListener implements NamespaceListener {
   public CompletableFuture<Boolean> hasProtectedMarker(
       IndexedDirectory directory, Removal.Kind kind, long timestamp) {
     return Futures.recover(
-        new MarkerFinder(rows, probe, filter.withSnapshot(timestamp))
+        new MarkerFinder(
+                rows, probe, filter.withSnapshot(timestamp).withPresentDirectory(directory.getId()))
             .findMarkers(directory, timestamp)
             .thenApply(
                 markers ->

@@ -3,6 +3,10 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.ListResponse;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.MutationRequest;
@@ -156,6 +160,43 @@ class AdoptedMarkerTest {
         .containsExactly("t/d/", "t/d/f", "t/e/f", "t/kept");
   }
 
+  /** Some snapshots are between the plan of the removal and its commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingBesideTheRemovalOfADirectoryKeepsItsMarker(boolean renamed) {
+    addDirectory("");
+    fixture.resolveTarget("/t/d/f");
+    MutationRequest.Builder removal = MutationRequest.newBuilder();
+    if (renamed) {
+      removal
+          .getRenameBuilder()
+          .setSource(fixture.resolveTarget("/t/d"))
+          .setDestination(fixture.resolveTarget("/u"));
+    } else {
+      removal.getDeleteBuilder().setTarget(fixture.resolveTarget("/t/d")).setRecursive(true);
+    }
+    var request = ListRequest.newBuilder().setPath("/t").setRecursive(true).setMarkers(true);
+    List<CompletableFuture<RpcMessage<ListResponse>>> pages = new ArrayList<>();
+    for (int delayMillis = 0; delayMillis < 500; delayMillis++) {
+      pages.add(
+          fixture
+              .world
+              .sleep(Duration.ofMillis(delayMillis))
+              .thenCompose(
+                  unused ->
+                      fixture.callWithRetries(node -> node.listings().list(request.build()))));
+    }
+    fixture.world.runFor(Duration.ofMillis(20));
+    fixture.applyMutation(removal);
+
+    assertThat(pages.stream().map(page -> decodeKeys(fixture.world.await(page))).distinct())
+        .containsExactlyInAnyOrder(List.of("d/", "d/f", "kept"), List.of("kept"));
+  }
+
+  private static List<String> decodeKeys(RpcMessage<ListResponse> page) {
+    return ReconcilerFixture.decodeEntries(page).stream().map(entry -> entry.toKey()).toList();
+  }
+
   /** Returns the second page of a listing, which follows {@code change} and a pause. */
   private List<String> listAround(Runnable change, int pauseLagCount) {
     var request = ListRequest.newBuilder().setPath("/").setRecursive(true).setMarkers(true);
@@ -169,7 +210,7 @@ class AdoptedMarkerTest {
     var page =
         fixture.awaitCall(
             node -> node.listings().list(request.setContinuationToken(token).build()));
-    return ReconcilerFixture.decodeEntries(page).stream().map(entry -> entry.toKey()).toList();
+    return decodeKeys(page);
   }
 
   @ParameterizedTest

@@ -68,22 +68,25 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
                 merged
                     ? findUnowned(directory.getBackingPrefix(), directory.getCutoffSecond())
                     : completedFuture(List.of()))
-        .thenCombine(
-            rows.readMarkers(id),
-            (unowned, indexed) ->
-                Stream.concat(
-                        unowned.stream()
-                            .filter(
-                                object ->
-                                    !isDeleted(
-                                        object.key(),
-                                        describeMarker(object).build(),
-                                        deletedSecond))
-                            .map(object -> describeMarker(object).setAdopted(true).build()),
-                        indexed.stream()
-                            .filter(row -> !isDeleted(row, deletedSecond))
-                            .map(row -> row.parse(Marker.parser())))
-                    .toList());
+        .thenCompose(
+            unowned ->
+                // An import may adopt a marker at any time. If it is owned, its row is read later.
+                rows.readMarkers(id)
+                    .thenApply(indexed -> mergeMarkers(unowned, indexed, deletedSecond)));
+  }
+
+  private static List<Marker> mergeMarkers(
+      List<ObjectSummary> unowned, List<StoredRow> indexed, long deletedSecond) {
+    return Stream.concat(
+            unowned.stream()
+                .filter(
+                    object ->
+                        !isDeleted(object.key(), describeMarker(object).build(), deletedSecond))
+                .map(object -> describeMarker(object).setAdopted(true).build()),
+            indexed.stream()
+                .filter(row -> !isDeleted(row, deletedSecond))
+                .map(row -> row.parse(Marker.parser())))
+        .toList();
   }
 
   /**

@@ -148,7 +148,7 @@ public record WorkRecorder(
           position.toPath().toPrefix(),
           removal,
           position.parent().getRenameDates());
-      retainSubtree(transaction, position, removal);
+      retainSubtree(transaction, position, entry, removal);
     }
     if (needsTask) {
       addSlotTask(transaction, slot, getPruneDelay(removed.position(), entry));
@@ -165,20 +165,22 @@ public record WorkRecorder(
     addSlotTask(transaction, moved.destination().toSlotKey(), copyDelay);
     if (entry.hasDirectory()) {
       lockBackingPrefix(transaction, entry.getDirectory());
-      retainSubtree(transaction, moved.source(), moved.removal());
+      retainSubtree(transaction, moved.source(), entry, moved.removal());
       addMovedDirectory(
           transaction, entry.getDirectory(), moved.destination().toPath().toPrefix(), copyDelay);
     }
   }
 
   /** Keeps what a directory's tombstone hides, since the next use of its name replaces the slot. */
-  private void retainSubtree(Transaction transaction, Position position, Removal removal) {
+  private void retainSubtree(
+      Transaction transaction, Position position, Entry entry, Removal removal) {
     RowAddress address = rowKeys.locateRetainedAtPath(position.toPath().toPrefix());
     var tombstone =
         RetainedTombstone.newBuilder()
             .setCreatedTimestamp(index.getLatestTimestamp())
             // The row also hides the directory's marker, which an earlier snapshot still has.
             .setStartTimestamp(index.getLatestTimestamp())
+            .setRemovedDirectoryId(entry.getDirectory().getDirectoryId())
             .setOnlyAtPath(true);
     boolean backedParent = DirectoryIds.isBacked(position.parent().getId());
     if (Removals.isNonRecursive(removal)) {

@@ -53,6 +53,7 @@ public final class StoreFilter {
   public static final long LATEST_CUTOFF = Long.MAX_VALUE;
 
   private static final String RESERVED_PREFIX = NamespacePath.RESERVED_NAME + "/";
+  private static final long NO_DIRECTORY = -1;
   private static final int FIRST_PROBE_KEY_COUNT = 8;
   private static final int MAX_CONCURRENT_PROBES = 128;
   private static final int MAX_CACHED_PREFIXES = 100_000;
@@ -103,6 +104,7 @@ public final class StoreFilter {
   private final ModeCache modes;
   private final long snapshotTimestamp;
   private final boolean appliesModes;
+  private final long presentDirectoryId;
 
   public StoreFilter(
       Scheduler scheduler,
@@ -122,9 +124,12 @@ public final class StoreFilter {
         Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
     snapshotTimestamp = StoreRecords.NO_SNAPSHOT;
     appliesModes = false;
+    presentDirectoryId = NO_DIRECTORY;
   }
 
-  private StoreFilter(StoreFilter origin, long snapshotTimestamp, boolean appliesModes) {
+  private StoreFilter(
+      StoreFilter origin, long snapshotTimestamp, boolean appliesModes, long presentDirectoryId) {
+    this.presentDirectoryId = presentDirectoryId;
     modes = origin.modes;
     this.appliesModes = appliesModes;
     store = origin.store;
@@ -141,12 +146,17 @@ public final class StoreFilter {
    * Returns a filter that ignores what was added to objects' tombstones after {@code timestamp}.
    */
   public StoreFilter withSnapshot(long timestamp) {
-    return new StoreFilter(this, timestamp, appliesModes);
+    return new StoreFilter(this, timestamp, appliesModes, presentDirectoryId);
+  }
+
+  /** Returns a filter that ignores the removal of a directory that the snapshot still has. */
+  public StoreFilter withPresentDirectory(long directoryId) {
+    return new StoreFilter(this, snapshotTimestamp, appliesModes, directoryId);
   }
 
   /** Returns a filter that also hides the direct writes under exclusive paths. */
   public StoreFilter withModes() {
-    return new StoreFilter(this, snapshotTimestamp, /* appliesModes= */ true);
+    return new StoreFilter(this, snapshotTimestamp, /* appliesModes= */ true, presentDirectoryId);
   }
 
   /** See {@link StoreRecords#filterPage}. */
@@ -299,7 +309,8 @@ public final class StoreFilter {
     }
     return Stream.concat(
             tombstones.objects().get(object.key()).stream()
-                .flatMap(row -> RetainedTombstones.streamVersions(row, snapshotTimestamp)),
+                .flatMap(row -> RetainedTombstones.streamVersions(row, snapshotTimestamp))
+                .filter(version -> version.getRemovedDirectoryId() != presentDirectoryId),
             tombstones.findAbove(object.key(), cutoffSecond).stream())
         .filter(tombstone -> object.lastModified().getEpochSecond() <= tombstone.getEpochSecond())
         .filter(

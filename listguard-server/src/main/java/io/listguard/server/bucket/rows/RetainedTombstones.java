@@ -126,6 +126,7 @@ public record RetainedTombstones(Index index, RowFinder rows) {
     if (epochSecond <= current.getEpochSecond()) {
       return createTombstone(current.getEpochSecond())
           .setStartTimestamp(current.getStartTimestamp())
+          .setRemovedDirectoryId(current.getRemovedDirectoryId())
           .addAllEarlierVersions(current.getEarlierVersionsList());
     }
     RetainedTombstone.Builder extended =
