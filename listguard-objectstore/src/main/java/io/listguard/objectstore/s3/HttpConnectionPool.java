@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Socket failures reach Connection.abort.
 final class HttpConnectionPool implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 4096;
+  private static final int MAX_CONNECTIONS = 2048;
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(15);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int MAX_READ_BYTES = 256 << 10;

@@ -85,7 +85,7 @@ public record ReconcilerConfig(
   private static final Setting<Integer> MAX_STORE_REQUESTS =
       Setting.ofInt(
           "reconciler.max-store-requests",
-          2048,
+          1536,
           1,
           65_536,
           "The most store writes that one node's reconciler has in flight. It starts at a quarter of this (at least 512, or all of a lower value), which also bounds its reads, and sends more while work waits and the store neither throttles nor slows down.");
