@@ -68,7 +68,7 @@ public final class PackedRowOracle {
 
   private static void checkEqual(Object actual, Object expected, String subject) {
     if (!Objects.equals(actual, expected)) {
-      throw new AssertionError(
+      throw new IllegalStateException(
           "The blocks have %s for %s, and the model has %s".formatted(actual, subject, expected));
     }
   }
