@@ -1,5 +1,6 @@
 package io.listguard.protocol;
 
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,11 @@ public final class StagingKeySuffix {
 
   private static final int RANDOM_DIGIT_COUNT = 16;
   private static final int NAME_HASH_END = RANDOM_DIGIT_COUNT + 8;
+  private static final int MAX_LENGTH = NAME_HASH_END + 16;
+
+  /** A table, because a branch on whether a random digit is a letter is mispredicted. */
+  private static final BitSet DIGITS =
+      "0123456789abcdef".chars().collect(BitSet::new, BitSet::set, BitSet::or);
 
   /** The slots of one directory whose names have one hash, and which are so in one shard. */
   public record Binding(long directoryId, int nameHash) {}
@@ -30,6 +36,26 @@ public final class StagingKeySuffix {
   /** Returns what follows the suffix for a path to bind it to the path's parent. */
   public static String formatDirectoryId(long directoryId) {
     return Long.toHexString(directoryId);
+  }
+
+  /** Returns whether the part of {@code key} after its last hyphen matches {@link #PATTERN}. */
+  public static boolean hasValidSuffix(String key) {
+    int start = key.lastIndexOf('-') + 1;
+    int length = key.length() - start;
+    return (length == RANDOM_DIGIT_COUNT || (length >= NAME_HASH_END && length <= MAX_LENGTH))
+        && hasOnlyDigits(key, start, key.length());
+  }
+
+  /**
+   * Returns whether {@code text} has only lower-case hexadecimal digits in {@code [start, end)}.
+   */
+  public static boolean hasOnlyDigits(String text, int start, int end) {
+    for (int i = start; i < end; i++) {
+      if (!DIGITS.get(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static long parseRandomPart(String stagingKey) {

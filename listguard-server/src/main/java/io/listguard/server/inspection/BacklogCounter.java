@@ -21,6 +21,7 @@ import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.PruneTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
@@ -227,7 +228,7 @@ public record BacklogCounter(
 
     private List<Item> toItems(SlotKey slot, SlotTask task) {
       List<String> names =
-          task.getDeletedNamesCount() == 0 ? List.of(slot.name()) : task.getDeletedNamesList();
+          PruneTasks.countNames(task) == 0 ? List.of(slot.name()) : PruneTasks.parseNames(task);
       return names.stream()
           .map(
               name ->

@@ -11,6 +11,7 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
+import io.listguard.server.bucket.rows.PruneTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.importer.DeleteWatcher;
@@ -50,7 +51,7 @@ record SlotTaskRunner(
     List<PendingSlot> pruneTasks = new ArrayList<>();
     List<PendingSlot> slotTasks = new ArrayList<>();
     for (PendingSlot pending : Lists.transform(rows, PendingSlot::parse)) {
-      (pending.task().getDeletedNamesCount() > 0 ? pruneTasks : slotTasks).add(pending);
+      (PruneTasks.countNames(pending.task()) > 0 ? pruneTasks : slotTasks).add(pending);
     }
     Function<PendingSlot, Long> getDirectoryId =
         pending -> ReconcilerKeys.getSlotKey(pending.row()).directoryId();
@@ -63,9 +64,11 @@ record SlotTaskRunner(
     CompletableFuture<Void> finished = completedFuture(null);
     for (List<PendingSlot> batch :
         ChangeBatch.partitionByWeight(
-            tasks, pending -> pending.task().getDeletedNamesCount(), MAX_PRUNE_BATCH_SIZE)) {
+            tasks, pending -> PruneTasks.countNames(pending.task()), MAX_PRUNE_BATCH_SIZE)) {
       List<String> names =
-          batch.stream().flatMap(pending -> pending.task().getDeletedNamesList().stream()).toList();
+          batch.stream()
+              .flatMap(pending -> PruneTasks.parseNames(pending.task()).stream())
+              .toList();
       var changes = new ChangeBatch(index);
       batch.forEach(pending -> changes.deleteRow(pending.row()));
       finished =

@@ -6,6 +6,7 @@ import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.Lease;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.rows.PruneTasks;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.format.Table;
 import java.util.List;
@@ -69,7 +70,7 @@ public enum WorkQueue {
         SlotTask task = row.parse(SlotTask.parser());
         yield new State(
             task.getDueTimestamp(),
-            Math.max(1, task.getDeletedNamesCount()),
+            Math.max(1, PruneTasks.countNames(task)),
             removeEmpty(Stream.of(task.getProblem())));
       }
       case CLAIMS -> {

@@ -16,6 +16,7 @@ import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.proto.SlotTask;
+import io.listguard.server.bucket.rows.PruneTasks;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.ReleaseRows;
 import io.listguard.server.bucket.rows.Removals;
@@ -238,7 +239,7 @@ public record WorkRecorder(
   /** Queues one task for the tombstones of {@code names}, under a key that no other task has. */
   public void addPruneTask(
       Transaction transaction, int partition, long directoryId, Collection<String> names) {
-    SlotTask task = createSlotTask(Duration.ZERO).addAllDeletedNames(names).build();
+    SlotTask task = PruneTasks.createTask(createSlotTask(Duration.ZERO), names);
     ByteString key =
         ReconcilerKeys.newSlotTaskKey(index.getLayout(directoryId))
             .add(ReconcilerKeys.SHARD_NAME + Long.toHexString(task.getToken()))

@@ -6,8 +6,10 @@ import com.google.common.collect.Maps;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.proto.SlotTask;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -15,7 +17,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
-/** The encodings of claims and releases. */
+/** The encodings of claims, releases and prune tasks. */
 final class QueueRowsTest {
   private static final ReconcilerKeys ROW_KEYS = new ReconcilerKeys(18);
   private static final String PREFIX = "warehouse/täble/day=1/";
@@ -51,6 +53,17 @@ final class QueueRowsTest {
     assertThat(first.getDueTimestamp()).isEqualTo(7);
     assertThat(1 + first.getSiblingEtagsCount() + first.getCompressedSiblingCount())
         .isEqualTo(count);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void theNamesOfAPruneTaskAreRestored(@ForAll @IntRange(min = 1, max = 8) int count) {
+    List<String> names = List.copyOf(createDeleteClaims(new Random(1), count).keySet());
+
+    SlotTask task = PruneTasks.createTask(SlotTask.newBuilder(), names);
+
+    assertThat(PruneTasks.parseNames(task)).isEqualTo(names);
+    assertThat(PruneTasks.countNames(task)).isEqualTo(count);
+    assertThat(task.getSerializedSize()).isLessThan(200);
   }
 
   @Example
