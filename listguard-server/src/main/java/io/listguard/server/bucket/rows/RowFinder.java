@@ -120,9 +120,7 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
             groups.entrySet(),
             group -> {
               Collection<RowAddress> addresses = group.getValue().values();
-              Comparator<RowAddress> order =
-                  Comparator.comparing(
-                      RowAddress::key, ByteString.unsignedLexicographicalComparator());
+              Comparator<RowAddress> order = Comparator.comparing(RowAddress::key, Rows.KEY_ORDER);
               return isRangeEmpty(
                       Collections.min(addresses, order), Collections.max(addresses, order))
                   .thenCompose(

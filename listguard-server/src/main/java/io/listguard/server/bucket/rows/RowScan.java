@@ -1,5 +1,6 @@
 package io.listguard.server.bucket.rows;
 
+import static io.listguard.server.index.format.Rows.KEY_ORDER;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -24,8 +25,6 @@ final class RowScan {
   private static final int PAGE_BYTE_COUNT = 512 << 10;
 
   private static final int MIN_QUERY_ROW_COUNT = 256;
-  private static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
 
   private final class Cursor {
     final int partition;

@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -20,8 +19,9 @@ public record StagingKeys(long incarnation) {
   /** The lease id in the keys that the reconciler writes. No lease has it. */
   private static final long NO_LEASE = 0;
 
+  private static final int MAX_LEASE_DIGIT_COUNT = 15;
   private static final Pattern FORMAT =
-      Pattern.compile("([^-]++-[^-]++-([0-9a-f]{1,15}+)-)" + StagingKeySuffix.PATTERN);
+      Pattern.compile("[^-]++-[^-]++-[0-9a-f]{1,15}+-" + StagingKeySuffix.PATTERN);
 
   private static final Pattern UNLEASED_FORMAT =
       Pattern.compile(".{1,64}-" + NO_LEASE + "-" + StagingKeySuffix.PATTERN);
@@ -64,12 +64,18 @@ public record StagingKeys(long incarnation) {
 
   /** Returns the lease id in {@code key}, or nothing if it is no staging key of this cluster. */
   public OptionalLong parseLeaseId(String key) {
-    Matcher matcher = FORMAT.matcher(key);
-    if (!matcher.matches()) {
+    // It runs several times for each file, and a regular expression took 2 microseconds.
+    int idEnd = key.lastIndexOf('-');
+    int idStart = key.lastIndexOf('-', idEnd - 1) + 1;
+    if (idEnd <= idStart
+        || idEnd - idStart > MAX_LEASE_DIGIT_COUNT
+        || !StagingKeySuffix.hasOnlyDigits(key, idStart, idEnd)
+        || !StagingKeySuffix.hasValidSuffix(key)) {
       return OptionalLong.empty();
     }
-    long leaseId = Long.parseLong(matcher.group(2), 16);
-    return matcher.group(1).equals(getLeasePrefix(leaseId))
+    long leaseId = HexFormat.fromHexDigitsToLong(key, idStart, idEnd);
+    String prefix = getLeasePrefix(leaseId);
+    return prefix.length() == idEnd + 1 && key.startsWith(prefix)
         ? OptionalLong.of(leaseId)
         : OptionalLong.empty();
   }

@@ -1,11 +1,12 @@
 package io.listguard.server.index.format;
 
+import static io.listguard.server.index.format.Rows.KEY_ORDER;
+
 import com.google.protobuf.ByteString;
 import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,6 @@ public final class BatchReader {
 
   /** A point read of a packed row takes a seek, and decodes half of a block. */
   private static final int MAX_SKIPPED_PACKED_ROWS_PER_KEY = 256;
-
-  private static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
 
   private final List<ByteString> sortedKeys;
   private final Map<ByteString, ByteString> values;

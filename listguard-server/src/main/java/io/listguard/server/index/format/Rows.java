@@ -3,11 +3,22 @@ package io.listguard.server.index.format;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes keys made by {@link KeyBuilder} and values that are Protocol Buffers messages. */
 public final class Rows {
+  /** The order of keys. Siblings share long prefixes, which it compares many bytes at a time. */
+  public static final Comparator<ByteString> KEY_ORDER = Rows::compareKeys;
+
   private Rows() {}
+
+  private static int compareKeys(ByteString left, ByteString right) {
+    int index = left.asReadOnlyByteBuffer().mismatch(right.asReadOnlyByteBuffer());
+    return index < 0 || index == left.size() || index == right.size()
+        ? Integer.compare(left.size(), right.size())
+        : Byte.compareUnsigned(left.byteAt(index), right.byteAt(index));
+  }
 
   /** Returns the number at {@code fieldIndex} of a key whose earlier fields are all numbers. */
   public static long getNumber(ByteString key, int fieldIndex) {

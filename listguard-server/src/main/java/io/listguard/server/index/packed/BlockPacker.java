@@ -1,6 +1,7 @@
 package io.listguard.server.index.packed;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.listguard.server.index.format.Rows.KEY_ORDER;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -32,9 +33,6 @@ public record BlockPacker(int maxRowCount, int minPatchedBytes) {
 
   /** The log bytes of a single change grow with the square root of this. */
   private static final int MAX_BLOCK_BYTES = 2048;
-
-  private static final Comparator<ByteString> KEY_ORDER =
-      ByteString.unsignedLexicographicalComparator();
 
   /** Blocks are as small as shards under a low {@code splitThreshold}, as in the simulation. */
   public static BlockPacker createForThreshold(int splitThreshold) {
