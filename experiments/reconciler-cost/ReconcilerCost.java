@@ -63,10 +63,32 @@ public final class ReconcilerCost {
   private static final Map<String, long[]> WRITES_AND_BYTES = new TreeMap<>();
   private static final Map<String, Long> COUNTS = new TreeMap<>();
   private static final ReconcilerFixture FIXTURE =
-      new ReconcilerFixture(1, 2048, Map.of(), store -> {});
+      new ReconcilerFixture(1, 2048, getSettings("NODE_SETTINGS"), store -> {});
 
   private static String getVariable(String name, String defaultValue) {
     return System.getenv().getOrDefault(name, defaultValue);
+  }
+
+  /** Parses a variable of the form KEY=VALUE,KEY=VALUE. */
+  private static Map<String, String> getSettings(String name) {
+    return Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(getVariable(name, ""));
+  }
+
+  /** Prints how long the copies take on a store with {@code storeSettings}. */
+  private static void measureCopyRate(Map<String, String> storeSettings) {
+    FIXTURE.bucket.getControl().configure(storeSettings);
+    while (FIXTURE.bucket.getRequestCount(S3Operation.COPY) == 0) {
+      FIXTURE.world.runFor(Duration.ofMillis(100));
+    }
+    int seconds = 0;
+    for (int count = 0; count < FILE_COUNT; seconds += 5) {
+      FIXTURE.world.runFor(Duration.ofSeconds(5));
+      count = FIXTURE.bucket.getControl().listTruth("a/").size();
+      System.out.print(count + " ");
+    }
+    System.out.printf(
+        "%n%d files were copied in %d s, with %d COPY requests%n",
+        FILE_COUNT, seconds, FIXTURE.bucket.getRequestCount(S3Operation.COPY));
   }
 
   private static void countLogBytes(ByteString key, int valueByteCount) {
@@ -132,6 +154,10 @@ public final class ReconcilerCost {
         () -> jobs.forEach((name, size) -> changeFiles("/a/b/c/_temporary/" + name, size, true)));
     jobs.keySet()
         .forEach(name -> FIXTURE.renamePath("/a/b/c/_temporary/" + name, "/a/b/c/" + name));
+    if (!getSettings("STORE_SETTINGS").isEmpty()) {
+      measureCopyRate(getSettings("STORE_SETTINGS"));
+      return;
+    }
     measurePhase("copy", reconcile);
     measurePhase(
         "delete",

@@ -4,6 +4,8 @@
 # Usage: run.sh CLASS_DIRECTORY, which is the output of "bin/simulate --build" of this checkout.
 # It ends with the row writes and log bytes per file of each table. ReconcilerCost.java describes the
 # variables JOBS, MIN_SINGLE_DELETE_SIZE and DELETE_INTERVAL_MILLIS, which change the load.
+# NODE_SETTINGS=KEY=VALUE,... configures the reconciler. With STORE_SETTINGS in the same form, it only
+# measures the simulated time of the copies on that store.
 # With COUNT_TABLES=1 it also counts by table, which inflates the CPU time.
 set -euo pipefail
 
@@ -19,6 +21,8 @@ sed -e "s/return rows.get(key)/${count}Access(\"point reads\", key); &/" \
   -e "s/if (!visitor.test(/${count}Access(\"scanned rows\", row.getKey()); &/" \
   -e "s/for (Map.Entry<ByteString/${count}Access(\"scans\", startKey); &/" \
   "$tests/testing/MemoryRows.java" > "$output_directory/MemoryRows.java"
+# The oracles of the tests would count as reads and as CPU time.
+sed -e '/[oO]racle\.check/d' "$tests/testing/SimulatedGroup.java" > "$output_directory/SimulatedGroup.java"
 sed -e 's/LAG = Duration.ofSeconds(4)/LAG = Duration.ofSeconds(90)/' \
   -e 's/REQUEST = Duration.ofSeconds(1)/REQUEST = Duration.ofSeconds(30)/' \
   -e "s/request -> {}/request -> ${count}Event(\"listed keys\", request.resultCount())/" \
