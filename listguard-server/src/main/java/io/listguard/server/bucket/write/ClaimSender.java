@@ -400,25 +400,27 @@ public final class ClaimSender {
   }
 
   private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt, long observedNanos) {
-    long startNanos = scheduler.nanoTime();
     return Futures.call(() -> checkKey(attempt, observedNanos))
-        .thenCompose(
-            unchanged ->
-                attempt.claim().hasWrite()
-                    ? writer
-                        .writeObject(attempt)
-                        .thenApply(etag -> acknowledge(attempt).setEtag(etag))
-                    : writer.deleteObject(attempt).thenApply(unused -> acknowledge(attempt)))
+        .thenCompose(unchanged -> sendRequest(attempt))
         .handle(
-            (claim, failure) -> {
-              if (isSmall(attempt)) {
-                permits.recordRequest(attempt.claim().hasWrite(), startNanos);
-              }
-              return failure == null
-                  ? attempt.withClaim(claim)
-                  : recordFailure(attempt, Futures.unwrap(failure))
-                      .withFailure(Futures.unwrap(failure));
-            });
+            (claim, failure) ->
+                failure == null
+                    ? attempt.withClaim(claim)
+                    : recordFailure(attempt, Futures.unwrap(failure))
+                        .withFailure(Futures.unwrap(failure)));
+  }
+
+  /** The latency excludes {@link #checkKey}, whose HEAD a backlog adds even on an idle store. */
+  private CompletableFuture<Claim.Builder> sendRequest(ClaimAttempt attempt) {
+    long startNanos = scheduler.nanoTime();
+    CompletableFuture<Claim.Builder> result =
+        attempt.claim().hasWrite()
+            ? writer.writeObject(attempt).thenApply(etag -> acknowledge(attempt).setEtag(etag))
+            : writer.deleteObject(attempt).thenApply(unused -> acknowledge(attempt));
+    return isSmall(attempt)
+        ? result.whenComplete(
+            (claim, failure) -> permits.recordRequest(attempt.claim().hasWrite(), startNanos))
+        : result;
   }
 
   private static Claim.Builder acknowledge(ClaimAttempt attempt) {
