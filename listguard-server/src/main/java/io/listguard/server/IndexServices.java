@@ -210,7 +210,7 @@ public final class IndexServices implements AutoCloseable {
                           namespace.commitMutation(
                               request.getMutation(),
                               principal.getTokenId(),
-                              mayBeFromGateway(principal, request),
+                              request.hasS3Client(),
                               AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
@@ -226,7 +226,7 @@ public final class IndexServices implements AutoCloseable {
               reconciler.handleRequest(
                   request.getOverlay(),
                   principal.getTokenId(),
-                  mayBeFromGateway(principal, request)),
+                  request.hasS3Client()),
               Response.Builder::setOverlay);
       case GATEWAY ->
           toReply(
@@ -237,16 +237,6 @@ public final class IndexServices implements AutoCloseable {
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());
     };
-  }
-
-  /**
-   * A gateway of wire version 2 does not identify itself. Its deletes have an {@code
-   * expected_kind}, and those of Hadoop and the CLI have none.
-   */
-  private static boolean mayBeFromGateway(Principal principal, Request request) {
-    return request.hasS3Client()
-        || (principal.getWireVersion() == 2
-            && request.getMutation().getDelete().getExpectedKind() != Delete.Kind.ANY);
   }
 
   private CompletableFuture<RpcMessage<Response>> resolveDirectory(ResolveRequest request) {

@@ -13,8 +13,8 @@ public record WireVersions(int min, int max) {
   /** What this build offers as a caller, and accepts from other index nodes. */
   public static final WireVersions CURRENT = new WireVersions(5, 5);
 
-  /** Earlier versions have a subset of the client requests, but their nodes announce no writes. */
-  public static final WireVersions ACCEPTED_FROM_CLIENTS = new WireVersions(2, CURRENT.max);
+  /** Version 4 has a subset of the client requests, but its nodes announce no writes. */
+  public static final WireVersions ACCEPTED_FROM_CLIENTS = new WireVersions(4, CURRENT.max);
 
   static WireVersions of(Handshake handshake) {
     int max = handshake.getMaxWireVersion();

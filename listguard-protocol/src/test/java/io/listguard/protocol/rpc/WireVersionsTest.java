@@ -17,6 +17,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,21 +48,20 @@ class WireVersionsTest {
   }
 
   @Test
-  void acceptsVersion2FromAClientButNotFromANode() throws IOException {
-    byte[] reply = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, VERSION_2, FrameHeader.REPLY);
-    assertThat(HandshakeReply.parseFrom(reply).getWireVersion()).isEqualTo(2);
-    byte[] failure = sendHandshake(WireVersions.CURRENT, VERSION_2, FrameHeader.FAILURE);
+  void refusesVersions2And3FromAClient() throws IOException {
+    var version3 = Handshake.newBuilder().setMinWireVersion(3).setMaxWireVersion(3).build();
+    for (Handshake handshake : List.of(VERSION_2, version3)) {
+    byte[] failure = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.FAILURE);
     assertThat(Failure.parseFrom(failure).getMessage())
-        .contains("The caller has wire version 2", "Upgrade the caller");
-  }
+        .contains("The caller has wire version " + handshake.getMaxWireVersion(), "Upgrade the caller");
+  }}
 
   @Test
-  void acceptsVersion3FromAClientButNotFromANode() throws IOException {
-    var handshake = Handshake.newBuilder().setMinWireVersion(3).setMaxWireVersion(3).build();
+  void acceptsVersion4FromAClientButNotFromANode() throws IOException { var handshake = Handshake.newBuilder().setMinWireVersion(4).setMaxWireVersion(4).build();
     byte[] reply = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.REPLY);
-    assertThat(HandshakeReply.parseFrom(reply).getWireVersion()).isEqualTo(3);
+    assertThat(HandshakeReply.parseFrom(reply).getWireVersion()).isEqualTo(4);
     byte[] failure = sendHandshake(WireVersions.CURRENT, handshake, FrameHeader.FAILURE);
-    assertThat(Failure.parseFrom(failure).getMessage()).contains("The caller has wire version 3");
+    assertThat(Failure.parseFrom(failure).getMessage()).contains("The caller has wire version 4");
   }
 
   @Test

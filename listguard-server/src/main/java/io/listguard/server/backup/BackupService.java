@@ -43,9 +43,6 @@ import java.util.stream.Stream;
 public final class BackupService {
   private static final int PAGE_SIZE = 2048;
 
-  /** An earlier command neither saves nor restores the rows that keep deleted files hidden. */
-  private static final int MIN_WIRE_VERSION = 3;
-
   /** An older command would keep the old cluster's staging keys; see {@link StagingCopier}. */
   private static final int MIN_RESTORE_WIRE_VERSION = 5;
 
@@ -82,12 +79,11 @@ public final class BackupService {
   }
 
   public CompletableFuture<BackupResponse> handleRequest(BackupRequest request, int wireVersion) {
-    int minWireVersion = request.hasBeginRestore() ? MIN_RESTORE_WIRE_VERSION : MIN_WIRE_VERSION;
-    if (wireVersion < minWireVersion) {
+    if (request.hasBeginRestore() && wireVersion < MIN_RESTORE_WIRE_VERSION) {
       throw new RequestException(
           ErrorCode.INVALID_ARGUMENT,
-          "A backup or restore needs wire version %d, but the command has %d. Upgrade the command"
-              .formatted(minWireVersion, wireVersion));
+          "A restore needs wire version %d, but the command has %d. Upgrade the command"
+              .formatted(MIN_RESTORE_WIRE_VERSION, wireVersion));
     }
 
     return Futures.recover(

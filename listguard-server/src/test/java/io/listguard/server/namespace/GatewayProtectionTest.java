@@ -76,30 +76,16 @@ class GatewayProtectionTest extends NamespaceFixture<GatewayProtectionTest.Servi
     UnlistedDelete.Builder delete = request.getOverlayBuilder().getDeleteUnlistedBuilder();
 
     delete.setPath("/table/new").setEpochSecond(Long.MAX_VALUE);
-    assertThat(sendRequest(3, request).getFailure().getMessage()).contains("/table is protected");
+    assertThat(sendRequest(request).getFailure().getMessage()).contains("/table is protected");
     assertThat(cluster.countRows(Table.RETAINED_TOMBSTONE)).isZero();
 
     delete.setPath("/other/new");
-    assertThat(sendRequest(3, request).hasOverlay()).isTrue();
+    assertThat(sendRequest(request).hasOverlay()).isTrue();
   }
 
-  @Test
-  void fileDeleteOfWireVersion2IsRefused() {
-    Target target = resolveTarget("/table/file");
-    var request = Request.newBuilder();
-    request
-        .getMutationBuilder()
-        .setDelete(Delete.newBuilder().setTarget(target).setExpectedKind(Delete.Kind.FILE))
-        .getRequestIdBuilder()
-        .setTimestamp(target.getParent().getResolvedTimestamp());
-
-    assertThat(sendRequest(2, request).getFailure().getMessage()).contains("/table is protected");
-    assertThat(lookUp(NamespacePath.parse("/table/file")).hasFile()).isTrue();
-  }
-
-  private Response sendRequest(int wireVersion, Request.Builder request) {
+  private Response sendRequest( Request.Builder request) {
     var principal =
-        Principal.newBuilder().setTokenId(PRINCIPAL).setWireVersion(wireVersion).build();
+        Principal.newBuilder().setTokenId(PRINCIPAL).build();
     return awaitCall(node -> node.handler().handle(principal, RpcMessage.of(request.build())))
         .message();
   }

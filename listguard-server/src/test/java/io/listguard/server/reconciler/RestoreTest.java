@@ -745,25 +745,6 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
-  void aCommandOfWireVersionTwoIsRefused() {
-    createFiles();
-    connection.wireVersion = 2;
-
-    assertThatThrownBy(() -> writeBackup("backup")).hasMessageContaining("Upgrade the command");
-  }
-
-  @Test
-  @KnownIssue(id = "P98", failure = "the backup with wire version 2")
-  void aCommandOfWireVersionTwoKeepsWorking() {
-    createFiles();
-    connection.wireVersion = 2;
-
-    assertThatCode(() -> writeBackup("backup"))
-        .as("the backup with wire version 2")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
   void aFileWithoutRowPagesRestoresNoDeletedFile() throws IOException {
     fixture =
         new ReconcilerFixture(
