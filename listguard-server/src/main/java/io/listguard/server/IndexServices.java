@@ -8,7 +8,6 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
-import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
@@ -224,9 +223,7 @@ public final class IndexServices implements AutoCloseable {
       case OVERLAY ->
           toReply(
               reconciler.handleRequest(
-                  request.getOverlay(),
-                  principal.getTokenId(),
-                  request.hasS3Client()),
+                  request.getOverlay(), principal.getTokenId(), request.hasS3Client()),
               Response.Builder::setOverlay);
       case GATEWAY ->
           toReply(

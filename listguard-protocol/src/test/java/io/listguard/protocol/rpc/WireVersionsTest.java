@@ -51,13 +51,17 @@ class WireVersionsTest {
   void refusesVersions2And3FromAClient() throws IOException {
     var version3 = Handshake.newBuilder().setMinWireVersion(3).setMaxWireVersion(3).build();
     for (Handshake handshake : List.of(VERSION_2, version3)) {
-    byte[] failure = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.FAILURE);
-    assertThat(Failure.parseFrom(failure).getMessage())
-        .contains("The caller has wire version " + handshake.getMaxWireVersion(), "Upgrade the caller");
-  }}
+      byte[] failure =
+          sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.FAILURE);
+      assertThat(Failure.parseFrom(failure).getMessage())
+          .contains(
+              "The caller has wire version " + handshake.getMaxWireVersion(), "Upgrade the caller");
+    }
+  }
 
   @Test
-  void acceptsVersion4FromAClientButNotFromANode() throws IOException { var handshake = Handshake.newBuilder().setMinWireVersion(4).setMaxWireVersion(4).build();
+  void acceptsVersion4FromAClientButNotFromANode() throws IOException {
+    var handshake = Handshake.newBuilder().setMinWireVersion(4).setMaxWireVersion(4).build();
     byte[] reply = sendHandshake(WireVersions.ACCEPTED_FROM_CLIENTS, handshake, FrameHeader.REPLY);
     assertThat(HandshakeReply.parseFrom(reply).getWireVersion()).isEqualTo(4);
     byte[] failure = sendHandshake(WireVersions.CURRENT, handshake, FrameHeader.FAILURE);

@@ -12,6 +12,8 @@ import java.util.Map;
 
 /** An immutable sequence of blocks, with everything that a reply needs computed in advance. */
 final class EncodedListing {
+  private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
+
   final List<EncodedBlock> blocks;
   final boolean includeEtags;
   final long entryCount;
@@ -28,6 +30,11 @@ final class EncodedListing {
     ByteBuffer concatenation = ByteBuffer.allocate(blocks.size() * ListingBlock.DIGEST_BYTES);
     blocks.forEach(block -> block.digest.copyTo(concatenation));
     digests = ByteString.copyFrom(concatenation.flip());
+  }
+
+  /** Estimates the memory that the listing takes in a cache. */
+  long estimateBytes() {
+    return byteCount + (blocks.size() + 1L) * OVERHEAD_BYTES_PER_BLOCK;
   }
 
   /** Completes {@code response} and attaches the blocks that are not in {@code cachedDigests}. */

@@ -27,7 +27,6 @@ final class ListingCache {
   private static final int ENTRIES_PER_CHANGE = 8;
 
   private static final int MIN_CHANGE_LIMIT = 512;
-  private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
 
   private record Key(long directoryId, boolean includeEtags) {}
 
@@ -38,11 +37,6 @@ final class ListingCache {
     private Snapshot(EncodedListing listing, long validFrom, long validThrough) {
       this.listing = listing;
       this.validity = new ValidInterval(validFrom, validThrough);
-    }
-
-    private int estimateBytes() {
-      return Ints.saturatedCast(
-          listing.byteCount + (listing.blocks.size() + 1L) * OVERHEAD_BYTES_PER_BLOCK);
     }
   }
 
@@ -60,7 +54,9 @@ final class ListingCache {
     snapshots =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
-            .weigher((Key key, Snapshot snapshot) -> snapshot.estimateBytes())
+            .weigher(
+                (Key key, Snapshot snapshot) ->
+                    Ints.saturatedCast(snapshot.listing.estimateBytes()))
             .executor(Runnable::run)
             .build();
   }

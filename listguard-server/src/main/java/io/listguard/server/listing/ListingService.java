@@ -33,6 +33,9 @@ public final class ListingService {
   /** A smaller limit marks a probe, which is not worth loading the whole directory for. */
   private static final int MIN_CACHED_LIMIT = 1000;
 
+  /** Recursive listings get this part of the cache. */
+  private static final int TREE_CACHE_DIVISOR = 8;
+
   private static final int MAX_CACHED_DIGEST_COUNT = 65_536;
 
   /** A buffered entry takes about 200 bytes of heap. */
@@ -47,6 +50,7 @@ public final class ListingService {
   private final Index index;
   private final PathResolver paths;
   private final ListingCache cache;
+  private final TreePageCache treePages;
   private final SnapshotReader reader;
   private final ContinuationTokens tokens;
   private final SharedReads<PageQuery, Page> firstPages;
@@ -62,7 +66,9 @@ public final class ListingService {
     index = namespace.getIndex();
     paths = namespace.getPaths();
     var scanner = new IndexScanner(scheduler, index.getDirectories());
-    cache = new ListingCache(scheduler, index, scanner, config.cacheBytes());
+    long treeCacheBytes = config.cacheBytes() / TREE_CACHE_DIVISOR;
+    cache = new ListingCache(scheduler, index, scanner, config.cacheBytes() - treeCacheBytes);
+    treePages = new TreePageCache(scheduler, index, treeCacheBytes);
     reader = new SnapshotReader(scheduler, namespace, scanner, config, budget);
     tokens = new ContinuationTokens(index, config);
     firstPages = new SharedReads<>(index);
@@ -240,6 +246,24 @@ public final class ListingService {
         return selectPage(query, cached.get(), timestamp);
       }
     }
+    if (location instanceof Location.Directory found && shouldUseTreeCache(query)) {
+      return treePages
+          .findPage(found.directory().getId(), query, timestamp)
+          .thenCompose(
+              cached ->
+                  cached.isPresent()
+                      ? CompletableFuture.completedFuture(cached.get())
+                      : walkTree(query, location, timestamp, firstPage));
+    }
+    return walkTree(query, location, timestamp, firstPage);
+  }
+
+  private static boolean shouldUseTreeCache(PageQuery query) {
+    return query.recursive() && query.maxEntryCount() >= MIN_CACHED_LIMIT;
+  }
+
+  private CompletableFuture<Page> walkTree(
+      PageQuery query, Location location, long timestamp, boolean firstPage) {
     TreeWalk suspended = suspendedWalks.asMap().remove(new SnapshotQuery(query, timestamp));
     TreeWalk walk =
         suspended == null
@@ -248,6 +272,11 @@ public final class ListingService {
     return (suspended == null ? walk.readPage(location) : walk.readNextPage())
         .thenApply(
             page -> {
+              if (location instanceof Location.Directory found && shouldUseTreeCache(query)) {
+                walk.findPageDirectoryIds()
+                    .ifPresent(
+                        ids -> treePages.addPage(found.directory().getId(), query, page, ids));
+              }
               // Many callers read only a first page.
               if (page.truncated() && !query.startAfter().isEmpty()) {
                 suspendedWalks.put(

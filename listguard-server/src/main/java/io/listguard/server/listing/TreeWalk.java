@@ -1,6 +1,31 @@
 package io.listguard.server.listing;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
+import io.listguard.protocol.listing.BlockEntry;
+import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.MemoryBudget;
+import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.Location;
+import io.listguard.server.namespace.NamespaceErrors;
+import io.listguard.server.namespace.Position;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -59,6 +84,7 @@ final class TreeWalk {
   private final PageQuery query;
   private final long timestamp;
   private final Deque<Frame> stack = new ArrayDeque<>();
+  private final PageSources sources = new PageSources();
   private BlockWriter writer;
 
   /** Covers the batches that the current page has read from the index and not yet written. */
@@ -111,6 +137,7 @@ final class TreeWalk {
       return CompletableFuture.completedFuture(Page.ofFile(query, file.entry(), timestamp));
     }
     stack.push(root);
+    sources.enterDirectory(root.findIndexedId());
     return fillPage();
   }
 
@@ -120,10 +147,16 @@ final class TreeWalk {
     writer = new BlockWriter(query.includeEtags());
     truncated = false;
     windowed = false;
+    sources.startNextPage();
     memory = reader.openAccount();
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(unused -> fillPage(), scheduler)
         .whenComplete((page, failure) -> memory.close());
+  }
+
+  /** Returns the directories whose slots determine the last page, unless the store has a part. */
+  Optional<ImmutableLongArray> findPageDirectoryIds() {
+    return sources.findDirectoryIds();
   }
 
   /** Estimates the number of entries that this traversal keeps in memory between two pages. */
@@ -160,6 +193,7 @@ final class TreeWalk {
         frame.writeDeferredEntry();
         frame.refundBatch();
         stack.pop();
+        sources.leaveDirectory();
         continue;
       }
       frame.deferredEntry = null;
@@ -211,6 +245,7 @@ final class TreeWalk {
     boolean tiny = frame.isFullyScanned() && frame.batch.size() < MAX_TINY_ENTRY_COUNT;
     tinyDirectoryCount = tiny ? tinyDirectoryCount + 1 : 0;
     smallDirectoryCount = frame.isFullyScanned() ? smallDirectoryCount + 1 : 0;
+    sources.enterDirectory(frame.findIndexedId());
     return stack.offerFirst(frame);
   }
 
@@ -222,6 +257,7 @@ final class TreeWalk {
           "A path under %s is longer than %d bytes"
               .formatted(query.path(), ListingBlock.MAX_TEXT_BYTES));
     }
+    sources.recordEntry();
     writer.addEntry(
         new BlockEntry(key, entry.length(), entry.modificationTimeMillis(), entry.etag()));
   }
@@ -422,6 +458,15 @@ final class TreeWalk {
       int targetCount = subdirectories.size() + count;
       openSubdirectories(targetCount);
       return isFullyScanned() ? targetCount - subdirectories.size() : 0;
+    }
+
+    /** The marker of a directory from the store depends on more than slots. */
+    long findIndexedId() {
+      return contents instanceof PathContents.Authoritative
+              && location instanceof Location.Directory found
+              && !(query.omitsUnmarked() && DirectoryIds.isBacked(found.directory().getId()))
+          ? found.directory().getId()
+          : PageSources.STORE;
     }
 
     boolean isFullyScanned() {

@@ -3,14 +3,11 @@ package io.listguard.server.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.Settings;
-import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.rpc.RpcMessage;
-import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
-import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UnlistedDelete;
 import io.listguard.server.IndexServices;
 import io.listguard.server.NodeSettings;
@@ -83,9 +80,8 @@ class GatewayProtectionTest extends NamespaceFixture<GatewayProtectionTest.Servi
     assertThat(sendRequest(request).hasOverlay()).isTrue();
   }
 
-  private Response sendRequest( Request.Builder request) {
-    var principal =
-        Principal.newBuilder().setTokenId(PRINCIPAL).build();
+  private Response sendRequest(Request.Builder request) {
+    var principal = Principal.newBuilder().setTokenId(PRINCIPAL).build();
     return awaitCall(node -> node.handler().handle(principal, RpcMessage.of(request.build())))
         .message();
   }
