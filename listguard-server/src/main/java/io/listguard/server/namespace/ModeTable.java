@@ -60,6 +60,13 @@ public final class ModeTable {
         : DirectoryMode.SHARED;
   }
 
+  /** Returns the mode of one object key. */
+  public DirectoryMode getKeyMode(String key, StoreTime now) {
+    return findRule(key).filter(rule -> isInEffect(rule, now)).isPresent()
+        ? DirectoryMode.EXCLUSIVE
+        : DirectoryMode.SHARED;
+  }
+
   private static boolean isInEffect(ModeRule rule, StoreTime now) {
     return rule.getExclusive() && now.earliestSecond() > rule.getStartEpochSecond();
   }

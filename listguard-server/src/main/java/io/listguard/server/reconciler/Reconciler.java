@@ -347,7 +347,16 @@ public final class Reconciler implements AutoCloseable {
 
   private ClaimSender createClaimSender(ObjectWriter writer) {
     return new ClaimSender(
-        scheduler, config, index, rowKeys, recorder, clock, monitor, writer, store::getRetryCount);
+        scheduler,
+        config,
+        index,
+        rowKeys,
+        recorder,
+        clock,
+        monitor,
+        writer,
+        listener.modes,
+        store::getRetryCount);
   }
 
   private ClaimResolver createClaimResolver(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.OverlayRequest;
@@ -193,9 +194,10 @@ class DirectWriteLossTest {
     rewriteAfterRecursiveDelete();
   }
 
-  /** Under an exclusive path the DELETE follows the reply. */
+  /** Under an exclusive path the DELETE follows the reply, here also the path's release. */
   private void rewriteAfterRecursiveDelete() {
     fixture.deletePath("/exclusive");
+    fixture.changeMode(ModeChange.newBuilder().setPath("/exclusive"));
     awaitReleaseOfOldKey();
     bucket.putObject("exclusive/f", "new");
 

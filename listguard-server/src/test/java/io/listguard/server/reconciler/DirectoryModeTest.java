@@ -136,6 +136,26 @@ class DirectoryModeTest {
   }
 
   @Test
+  void onlyTheDeleteOfASharedKeyFollowsAHead() {
+    fixture.adoptPath("/t");
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.awaitIdle("/");
+    List<Object> checkedKeys = new ArrayList<>();
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("headObject")) {
+            checkedKeys.add(arguments[0]);
+          }
+        });
+
+    deletePath("/t/a");
+    deletePath("/other");
+
+    fixture.assertConvergesTo(Map.of("t/b/f", "t/b/f", "t/b/g", "t/b/g"));
+    assertThat(checkedKeys).contains("other/f").doesNotContain("t/a/f", "t/a/g", "t/a/h");
+  }
+
+  @Test
   void leaderPlansTheCreatesAndDeletesOfAnImportedExclusiveDirectory() {
     fixture.adoptPath("/t");
     listDirectory("/t/a");

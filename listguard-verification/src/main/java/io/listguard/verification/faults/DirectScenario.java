@@ -173,6 +173,49 @@ enum DirectScenario {
     }
   },
 
+  /** A producer writes just before an adoption, and goes on after it. */
+  ADOPTED_DIRECTORY {
+    @Override
+    void runSteps(DirectTree tree) {
+      tree.writeObjects("table/a/part-0", "table/a/part-1", "table/b/part-0");
+      tree.awaitLag();
+      tree.writeObjects("table/a/recent");
+      tree.changeMode("table", /* exclusive= */ true);
+      tree.writeObject("table/a/late", tree.generateVersion(), /* hidden= */ true);
+      tree.writeObject("table/new/late", tree.generateVersion(), /* hidden= */ true);
+      sleepUpTo(tree.getLagBound());
+      int action = getRandom().nextInt(4);
+      switch (action) {
+        case 0 -> tree.deleteFile("table/a/part-0");
+        case 1 -> tree.renamePath("table/a/recent", "table/b/renamed");
+        case 2 -> tree.renamePath("table/a", "table/c");
+        default -> tree.deletePath("table/a", /* recursive= */ true);
+      }
+      tree.watchFiles(tree.getLagBound(), "table/a/late", "table/new/late");
+      // A restore shows the hidden writes of a directory that is still merged.
+      tree.awaitFirstUseImport("table");
+      if (action < 2) {
+        tree.awaitFirstUseImport("table/a");
+      }
+    }
+  },
+
+  /** A producer returns to a part of an adopted tree that no call has used. */
+  RELEASED_DIRECTORY {
+    @Override
+    void runSteps(DirectTree tree) {
+      tree.writeObjects("table/used/part-0", "table/used/part-1", "table/landing/part-0");
+      tree.awaitLag();
+      tree.changeMode("table", /* exclusive= */ true);
+      tree.deleteFile("table/used/part-0");
+      tree.changeMode(
+          getRandom().nextBoolean() ? "table" : "table/landing", /* exclusive= */ false);
+      tree.writeObjects("table/landing/late");
+      tree.awaitLag();
+      tree.renamePath("table/landing/part-0", "table/landing/renamed");
+    }
+  },
+
   /** Objects are adopted or imported, copied and renamed. */
   ATTRIBUTES {
     @Override

@@ -5,7 +5,10 @@ import static io.listguard.verification.faults.Scenarios.getRandom;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Explanation;
+import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.OverlayRequest;
+import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.verification.history.Call;
 import io.listguard.verification.history.ClientCalls;
 import io.listguard.verification.history.Content;
@@ -20,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -227,7 +231,54 @@ final class DirectTree {
     model.revealObjects(directory);
   }
 
+  /** Adopts a directory or releases it, and waits until that is in effect. */
+  void changeMode(String name, boolean exclusive) {
+    // With one token, no late attempt can undo the next change.
+    var change =
+        ModeChange.newBuilder()
+            .setPath(resolveName(name))
+            .setExclusive(exclusive)
+            .setChangeToken(getRandom().nextLong());
+    var request = OverlayRequest.newBuilder().setChangeMode(change).build();
+    Result result =
+        Subtree.repeatUntilAnswered(
+            "The mode of " + change.getPath(), () -> sendOverlay(request, response -> true));
+    events.add(Instant.now() + (exclusive ? " adopted " : " released ") + name + " -> " + result);
+    if (!(result instanceof Result.Applied)) {
+      addViolation(new Violation(Violation.Kind.NO_PROGRESS, change.getPath() + " got " + result));
+    }
+    model.recordAdoption();
+    run.getFindings().incrementCount("mode_change_count");
+  }
+
+  /** Lists an adopted directory until that use has imported it. */
+  void awaitFirstUseImport(String name) {
+    String directory = resolveName(name);
+    var explain = OverlayRequest.newBuilder().setExplain(directory).setIndexOnly(true).build();
+    Subtree.repeatUntilAnswered(
+        "The first use of " + directory,
+        () -> {
+          events.add(
+              "listed "
+                  + name
+                  + " -> "
+                  + sendToClient(new Call.ListDirectory(directory, /* recursive= */ false)));
+          return sendOverlay(
+              explain,
+              response ->
+                  response.getExplanation().getIndexState()
+                      == Explanation.IndexState.AUTHORITATIVE_DIRECTORY);
+        });
+  }
+
   private Result sendImportRequest(OverlayRequest request) {
+    return sendOverlay(
+        request,
+        response -> request.hasStartImport() || response.getBacklog().getImportCount() == 0);
+  }
+
+  /** The result is unknown until the response {@code isFinal}. */
+  private Result sendOverlay(OverlayRequest request, Predicate<OverlayResponse> isFinal) {
     sleepUninterruptibly(POLL_INTERVAL);
     return ClientCalls.recoverFailure(
             run.getInspector()
@@ -235,9 +286,7 @@ final class DirectTree {
                 .sendOverlayAsync(request, Subtree.CALL_TIMEOUT)
                 .thenApply(
                     response ->
-                        request.hasStartImport() || response.getBacklog().getImportCount() == 0
-                            ? new Result.Applied()
-                            : new Result.Unknown()))
+                        isFinal.test(response) ? new Result.Applied() : new Result.Unknown()))
         .join();
   }
 

@@ -195,6 +195,12 @@ public final class DirectWriteModel {
                             Set.of(new State(Visibility.VISIBLE, object.path))));
   }
 
+  /** Records that an adoption has returned, after which a removal may not wait for its cutoff. */
+  public void recordAdoption() {
+    imported = true;
+    markSettled();
+  }
+
   /** Records an import of {@code directory}, which shows the objects that it hid. */
   public void revealObjects(String directory) {
     imported = true;

@@ -29,6 +29,8 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Slot;
+import io.listguard.server.namespace.DirectoryMode;
+import io.listguard.server.namespace.ModeCache;
 import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -77,6 +79,7 @@ public final class ClaimSender {
   private final ReconcilerMonitor monitor;
   private final WritePermits permits;
   private final ObjectWriter writer;
+  private final ModeCache modes;
   private final Duration requestWindow;
 
   public ClaimSender(
@@ -88,7 +91,9 @@ public final class ClaimSender {
       StoreClock clock,
       ReconcilerMonitor monitor,
       ObjectWriter writer,
+      ModeCache modes,
       LongSupplier storeRetryCounter) {
+    this.modes = modes;
     this.scheduler = scheduler;
     this.config = config;
     this.index = index;
@@ -385,18 +390,27 @@ public final class ClaimSender {
       return writer.requireUnchangedKey(attempt);
     }
     Claim claim = attempt.claim();
-    if (DirectoryIds.isBacked(claim.getWrite().getDirectoryId())) {
-      return writer.requireUnchangedKey(attempt);
+    if (!DirectoryIds.isBacked(claim.getWrite().getDirectoryId())
+        && !claim.getVersions().getNeedsHeadCheck()) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (claim.getVersions().getNeedsHeadCheck()) {
-      // HEAD is rejected for an object with a customer's encryption key, which can still be
-      // deleted.
-      return ObjectStoreException.recover(
-          writer.requireUnchangedKey(attempt),
-          ObjectStoreException.Kind.REJECTED,
-          rejection -> CompletableFuture.completedFuture(null));
-    }
-    return CompletableFuture.completedFuture(null);
+    return modes
+        .readTable()
+        .thenCompose(
+            table ->
+                table.getKeyMode(attempt.key(), clock.estimateTime()) == DirectoryMode.SHARED
+                    ? checkSharedKey(attempt)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> checkSharedKey(ClaimAttempt attempt) {
+    // HEAD is rejected for an object with a customer's encryption key, which can still be deleted.
+    return attempt.claim().hasWrite()
+        ? writer.requireUnchangedKey(attempt)
+        : ObjectStoreException.recover(
+            writer.requireUnchangedKey(attempt),
+            ObjectStoreException.Kind.REJECTED,
+            rejection -> CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<ClaimAttempt> sendAttempt(ClaimAttempt attempt, long observedNanos) {
