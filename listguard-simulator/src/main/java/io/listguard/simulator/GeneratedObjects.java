@@ -3,10 +3,12 @@ package io.listguard.simulator;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.listguard.simulator.proto.StoredObject;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -112,7 +114,10 @@ public record GeneratedObjects(long objectCount, long seed, long firstPartitione
   }
 
   public String getKey(long index) {
-    Directory directory = findDirectory(index);
+    return getKey(findDirectory(index), index);
+  }
+
+  private String getKey(Directory directory, long index) {
     RandomGenerator random = createRandom(~directory.firstIndex());
     return directory.prefix()
         + "part-"
@@ -175,6 +180,31 @@ public record GeneratedObjects(long objectCount, long seed, long firstPartitione
       }
     }
     return low;
+  }
+
+  /**
+   * Returns the first index from {@code startIndex} on whose key passes {@code test}, or {@code
+   * objectCount}. The keys of a directory are tested in one array, in which only their number
+   * changes.
+   */
+  long findMatchingKey(long startIndex, Predicate<byte[]> test) {
+    long index = startIndex;
+    while (index < objectCount) {
+      Directory directory = findDirectory(index);
+      byte[] key = getKey(directory, index).getBytes(StandardCharsets.US_ASCII);
+      int lastDigitOffset = directory.prefix().length() + "part-00000".length() - 1;
+      for (; index < directory.firstIndex() + directory.fileCount(); index++) {
+        if (test.test(key)) {
+          return index;
+        }
+        int offset = lastDigitOffset;
+        for (; key[offset] == '9'; offset--) {
+          key[offset] = '0';
+        }
+        key[offset]++;
+      }
+    }
+    return objectCount;
   }
 
   private int compareKey(long index, ByteString key) {

@@ -285,7 +285,8 @@ final class Shard {
     ByteString endKey = Keys.getPrefixEnd(range.getPrefix());
     ByteString position =
         Collections.max(List.of(range.getPrefix(), range.getStartKey()), Keys.ORDER);
-    long generatedIndex = generated.findCeiling(position);
+    long generatedIndex = skipOtherShards(generated.findCeiling(position));
+    int remainingObjectCount = router.getObjectLimit(range.getLimit());
     ByteString generatedKey = getGeneratedKey(generatedIndex, endKey);
     ShardStorage.Cursor cursor = storage.openCursor(endKey);
     for (int scannedCount = 0; ; scannedCount++) {
@@ -298,14 +299,16 @@ final class Shard {
       if (Keys.ORDER.compare(key, endKey) >= 0) {
         return;
       }
-      if (page.getListedCount() == range.getLimit() || scannedCount == MAX_SCANNED_KEYS) {
+      if (page.getListedCount() == range.getLimit()
+          || remainingObjectCount == 0
+          || scannedCount == MAX_SCANNED_KEYS) {
         page.setResumeKey(key);
         return;
       }
       StoredObject object =
           stored != null
               ? chooseObject(key, stored.getValue(), consistent, KeyVersion::getListSettleMillis)
-              : router.getShard(key) == shardIndex ? generated.getObject(generatedIndex) : null;
+              : generated.getObject(generatedIndex);
       ByteString commonPrefix =
           object != null || (stored != null && !consistent && keepsPrefix(key))
               ? findCommonPrefix(range, key)
@@ -313,11 +316,12 @@ final class Shard {
       if (commonPrefix != null) {
         page.addListed(ListedKey.newBuilder().setKey(commonPrefix));
         position = Keys.getPrefixEnd(commonPrefix);
-        generatedIndex = generated.skipPrefix(commonPrefix, generatedIndex);
+        generatedIndex = skipOtherShards(generated.skipPrefix(commonPrefix, generatedIndex));
         generatedKey = getGeneratedKey(generatedIndex, endKey);
         continue;
       }
       if (object != null) {
+        remainingObjectCount--;
         page.addListed(
             ListedKey.newBuilder()
                 .setKey(key)
@@ -329,9 +333,17 @@ final class Shard {
       }
       position = Keys.getSuccessor(key);
       if (key.equals(generatedKey)) {
-        generatedKey = getGeneratedKey(++generatedIndex, endKey);
+        generatedIndex = skipOtherShards(generatedIndex + 1);
+        generatedKey = getGeneratedKey(generatedIndex, endKey);
       }
     }
+  }
+
+  /** Returns the first index from {@code index} on of a generated key that this shard holds. */
+  private long skipOtherShards(long index) {
+    return router.shardCount() == 1
+        ? index
+        : generated.findMatchingKey(index, key -> router.getShard(key) == shardIndex);
   }
 
   private ByteString getGeneratedKey(long index, ByteString endKey) {

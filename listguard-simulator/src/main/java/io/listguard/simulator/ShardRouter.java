@@ -24,10 +24,19 @@ import java.util.stream.IntStream;
 record ShardRouter(
     int shardCount, BiFunction<Integer, ShardRequest, CompletableFuture<ShardResponse>> transport) {
   int getShard(ByteString key) {
-    return shardCount == 1
-        ? 0
-        : Math.floorMod(
-            Hashing.murmur3_32_fixed().hashBytes(key.asReadOnlyByteBuffer()).asInt(), shardCount);
+    return shardCount == 1 ? 0 : getShard(key.toByteArray());
+  }
+
+  int getShard(byte[] key) {
+    return Math.floorMod(Hashing.murmur3_32_fixed().hashBytes(key).asInt(), shardCount);
+  }
+
+  /**
+   * Returns the most objects in one shard's part of a page of {@code limit} entries. Each shard has
+   * its share of the objects, but may have every common prefix.
+   */
+  int getObjectLimit(int limit) {
+    return limit / shardCount + 64;
   }
 
   CompletableFuture<Optional<StoredObject>> readKey(ByteString key, boolean consistent) {
@@ -58,25 +67,7 @@ record ShardRouter(
 
   /** Merges one page from every shard. */
   CompletableFuture<ShardResponse> listKeys(KeyRange range, boolean consistent) {
-    int shardLimit = Math.min(range.getLimit(), range.getLimit() / shardCount + 64);
-    // Each shard has its share of the keys, but may have every common prefix.
-    return listKeys(range, consistent, shardLimit)
-        .thenCompose(
-            page -> {
-              boolean partial =
-                  page.getListedCount() < range.getLimit() && !page.getResumeKey().isEmpty();
-              return partial && shardLimit < range.getLimit() && !range.getDelimiter().isEmpty()
-                  ? listKeys(range, consistent, range.getLimit())
-                  : CompletableFuture.completedFuture(page);
-            });
-  }
-
-  private CompletableFuture<ShardResponse> listKeys(
-      KeyRange range, boolean consistent, int shardLimit) {
-    var request =
-        ShardRequest.newBuilder()
-            .setConsistent(consistent)
-            .setList(range.toBuilder().setLimit(shardLimit));
+    var request = ShardRequest.newBuilder().setConsistent(consistent).setList(range);
     if (shardCount == 1) {
       return send(0, request);
     }
