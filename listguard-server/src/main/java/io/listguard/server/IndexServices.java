@@ -77,7 +77,11 @@ public final class IndexServices implements AutoCloseable {
     incarnation = settings.get(NodeSettings.INCARNATION);
     this.scheduler = scheduler;
     this.store = store;
-    memoryBudget = new MemoryBudget(scheduler, Runtime.getRuntime().maxMemory());
+    memoryBudget =
+        new MemoryBudget(
+            scheduler,
+            Runtime.getRuntime().maxMemory(),
+            Runtime.getRuntime().availableProcessors());
     metrics.gauge(
         "listguard.memory.budget.used.bytes",
         memoryBudget,

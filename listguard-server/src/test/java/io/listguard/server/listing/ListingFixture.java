@@ -43,7 +43,7 @@ final class ListingFixture extends NamespaceFixture<ListingFixture.Services>
   /** The length of each object, which is also its ETag. */
   final NavigableMap<String, Long> bucket = new TreeMap<>(Rows::compareText);
 
-  final MemoryBudget budget = new MemoryBudget(world, 1 << 30);
+  final MemoryBudget budget = new MemoryBudget(world, 1 << 30, /* coreCount= */ 8);
 
   int storeRequestCount;
 

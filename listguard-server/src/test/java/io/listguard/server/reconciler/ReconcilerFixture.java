@@ -162,7 +162,10 @@ final class ReconcilerFixture extends NamespaceFixture<ReconcilerFixture.Service
     return new Services(
         namespace,
         new ListingService(
-            scheduler, namespace, listingConfig, new MemoryBudget(scheduler, 2L << 30)),
+            scheduler,
+            namespace,
+            listingConfig,
+            new MemoryBudget(scheduler, 2L << 30, /* coreCount= */ 8)),
         reconciler);
   }
 

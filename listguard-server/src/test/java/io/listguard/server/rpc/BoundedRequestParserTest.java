@@ -26,7 +26,8 @@ class BoundedRequestParserTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
 
   private BoundedRequestParser createParser(long heapBytes) {
-    return new BoundedRequestParser(scheduler, new MemoryBudget(scheduler, heapBytes));
+    return new BoundedRequestParser(
+        scheduler, new MemoryBudget(scheduler, heapBytes, /* coreCount= */ 8));
   }
 
   private static Request createBatch(int renameCount) {

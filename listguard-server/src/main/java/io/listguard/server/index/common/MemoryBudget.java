@@ -26,12 +26,19 @@ public final class MemoryBudget {
   /** A request is small if this many of its size fit into the free part of the reserve. */
   private static final int SMALL_REQUEST_FACTOR = 16;
 
+  /**
+   * A plan's size also measures its work, and this much takes a core about 15 s. More plans at once
+   * would only make each of them outlast its client's timeout.
+   */
+  private static final long MAX_ADMITTED_BYTES_PER_CORE = 128 << 20;
+
   private record Waiter(long byteCount, CompletableFuture<Account> admission) {}
 
   private final Scheduler scheduler;
   private final long heapBytes;
   private final long mainPoolBytes;
   private final long reserveBytes;
+  private final long maxAdmittedBytes;
   private final AtomicLong usedReserveBytes = new AtomicLong();
 
   // Guarded by this.
@@ -39,8 +46,9 @@ public final class MemoryBudget {
   private long admittedBytes;
   private long chargedBytes;
 
-  public MemoryBudget(Scheduler scheduler, long heapBytes) {
+  public MemoryBudget(Scheduler scheduler, long heapBytes, int coreCount) {
     this.scheduler = scheduler;
+    maxAdmittedBytes = coreCount * MAX_ADMITTED_BYTES_PER_CORE;
     this.heapBytes = heapBytes;
     mainPoolBytes = heapBytes / 100 * MAIN_POOL_HEAP_PERCENT;
     reserveBytes = heapBytes / 100 * RESERVE_HEAP_PERCENT;
@@ -175,14 +183,18 @@ public final class MemoryBudget {
   }
 
   private synchronized void admitWaiters() {
-    while (!waiters.isEmpty()
-        && admittedBytes + chargedBytes + waiters.element().byteCount() <= mainPoolBytes) {
+    while (!waiters.isEmpty() && canAdmit(waiters.element().byteCount())) {
       Waiter waiter = waiters.remove();
       admittedBytes += waiter.byteCount();
       var account = new Account();
       account.ownAdmittedBytes = waiter.byteCount();
       scheduler.execute(() -> waiter.admission().complete(account));
     }
+  }
+
+  private synchronized boolean canAdmit(long byteCount) {
+    return admittedBytes + chargedBytes + byteCount <= mainPoolBytes
+        && (admittedBytes == 0 || admittedBytes + byteCount <= maxAdmittedBytes);
   }
 
   private void refuseWaiter(Waiter waiter) {

@@ -17,7 +17,7 @@ class MemoryBudgetTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler(1);
-  private final MemoryBudget budget = new MemoryBudget(scheduler, 100_000);
+  private final MemoryBudget budget = new MemoryBudget(scheduler, 100_000, /* coreCount= */ 8);
 
   private CompletableFuture<MemoryBudget.Account> requestAdmission(long byteCount) {
     var admission = budget.awaitAdmission(byteCount, TIMEOUT);
@@ -100,5 +100,17 @@ class MemoryBudgetTest {
     scan.close();
     scan.charge(100);
     assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void nodeWithFewCoresRunsOneLargeRequestAtATime() {
+    var smallNode = new MemoryBudget(scheduler, 8L << 30, /* coreCount= */ 2);
+    var first = smallNode.awaitAdmission(400 << 20, TIMEOUT);
+    var second = smallNode.awaitAdmission(400 << 20, TIMEOUT);
+    runTasks();
+    assertThat(second).isNotDone();
+    first.getNow(null).close();
+    runTasks();
+    assertThat(second).isCompleted();
   }
 }
