@@ -275,7 +275,6 @@ public final class AuditLog implements AutoCloseable {
   public void close() {
     writer.execute(this::writePendingEvents);
     MoreExecutors.shutdownAndAwaitTermination(writer, Duration.ofSeconds(20));
-
     files.close();
   }
 }

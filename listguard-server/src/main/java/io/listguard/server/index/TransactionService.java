@@ -199,7 +199,7 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
               splitter,
               batchPacer,
               config.slots(),
-              committer::planOperation);
+              committer::getOperationPlanner);
       partitionLeaders.put(partition, leader);
       Periodic.ignoreResult(end.thenRun(() -> partitionLeaders.remove(partition, leader)));
       leader.start();

@@ -18,8 +18,10 @@ import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotOperation;
+import io.listguard.server.storage.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +75,17 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
         slot,
         request.getRequestId(),
         Response.newBuilder().setMutation(response).build());
-    return new Plan(transaction.toDirectWrite(), response);
+    // In a directory from the store, the delete's call may look its release up by key.
+    List<Row> releases =
+        DirectoryIds.isBacked(slot.directoryId())
+            ? List.of()
+            : transaction.takePuts(Table.RELEASED_OBJECT);
+    return new Plan(transaction.toDirectWrite(), releases, response);
+  }
+
+  @Override
+  public List<Row> mergeRows(List<Row> releases) {
+    return listener.mergeReleases(releases);
   }
 
   private static Position getPosition(SlotOperation operation) {

@@ -67,7 +67,6 @@ final class MutationCall {
   private final List<MutationStep> steps;
   private final List<MutationInputs.Operand> operands = new ArrayList<>();
   private final SlotKey firstSlot;
-
   private final long startNanos;
   private final Duration conflictTimeout;
   private final boolean isLargeBatch;

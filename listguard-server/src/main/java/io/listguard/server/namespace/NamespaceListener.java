@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.Rename;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.storage.Row;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -65,6 +66,11 @@ public interface NamespaceListener extends StoreRecords {
   default void recordBoundUpload(Transaction transaction, SlotKey slot, String objectKey) {}
 
   void recordChange(Transaction transaction, NamespaceChange change);
+
+  /** Returns rows of one partition that release the same objects as the new {@code releases}. */
+  default List<Row> mergeReleases(List<Row> releases) {
+    return releases;
+  }
 
   /**
    * Makes the pending import of each {@link NamespaceChange.PrefixHidden} follow the renames at,

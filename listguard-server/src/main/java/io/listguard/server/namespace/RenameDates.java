@@ -24,6 +24,9 @@ public record RenameDates(List<Long> seconds) {
   }
 
   RenameDates addLater(List<Long> candidates) {
+    if (candidates.isEmpty() && seconds.size() <= MAX_COUNT) {
+      return this;
+    }
     long last = seconds.isEmpty() ? 0 : seconds.get(seconds.size() - 1);
     List<Long> all =
         Stream.concat(seconds.stream(), candidates.stream().filter(second -> second > last))

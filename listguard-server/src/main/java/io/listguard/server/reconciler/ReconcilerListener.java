@@ -19,6 +19,7 @@ import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
+import io.listguard.server.bucket.rows.ReleaseRows;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.importer.FirstUseImporter;
@@ -41,6 +42,7 @@ import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.copy.RenamedSourceCopier;
 import io.listguard.server.reconciler.delete.DeleteSizeCheck;
 import io.listguard.server.reconciler.delete.EarlyDeleteBatcher;
+import io.listguard.server.storage.Row;
 import io.listguard.server.upload.LeaseService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -119,6 +121,11 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public boolean hasPreciseStoreTime() {
     return clock.isPrecise();
+  }
+
+  @Override
+  public List<Row> mergeReleases(List<Row> releases) {
+    return ReleaseRows.mergeSiblings(releases);
   }
 
   @Override

@@ -217,6 +217,17 @@ class LeaderPlanningTest {
   }
 
   @Test
+  void aDeleteThatConflictsReleasesNothing() {
+    SlotOperation.Builder operation = prepareCreate().toBuilder().setName("f").clearLeaseId();
+    operation.getRequestBuilder().getDeleteBuilder().setTarget(fixture.resolveTarget("/d/f"));
+    fixture.renamePath("/d", "/e");
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(20));
+
+    assertThat(applyOperation(operation.build()).orElseThrow()).contains("moved");
+    assertThat(fixture.cluster.countRows(Table.RELEASED_OBJECT)).isZero();
+  }
+
+  @Test
   void aLeaderWithoutTheStoreTimePlansNoDelete() {
     SlotOperation.Builder operation = prepareCreate().toBuilder().setName("f").clearLeaseId();
     operation.getRequestBuilder().getDeleteBuilder().setTarget(fixture.resolveTarget("/d/f"));

@@ -1,10 +1,15 @@
 package io.listguard.server.bucket.rows;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
 import io.listguard.server.index.format.Compression;
+import io.listguard.server.storage.Row;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -44,6 +49,42 @@ public final class ReleaseRows {
                 .setCompressedSiblingCount(maps.getSiblingEtagsCount())
                 .setCompressedMaps(Compression.compressMessage(maps.build()));
     return value.setDueTimestamp(dueTimestamp).setEtag(etags.values().iterator().next()).build();
+  }
+
+  /** Merges unwritten {@code rows} of one partition into one row for each parent prefix. */
+  public static List<Row> mergeSiblings(List<Row> rows) {
+    Map<String, List<StoredRow>> rowsByPrefix = new LinkedHashMap<>();
+    for (Row row : rows) {
+      var release = new StoredRow(new RowAddress(/* partition= */ 0, row.key()), row.value());
+      rowsByPrefix
+          .computeIfAbsent(
+              ReconcilerKeys.getParentPrefix(ReconcilerKeys.getObjectKey(release)),
+              unused -> new ArrayList<>())
+          .add(release);
+    }
+    return rowsByPrefix.values().stream()
+        .map(siblings -> new Row(siblings.get(0).address().key(), mergeValues(siblings)))
+        .toList();
+  }
+
+  /** The merged row is due when the last of {@code siblings} would have been. */
+  private static ByteString mergeValues(List<StoredRow> siblings) {
+    if (siblings.size() == 1) {
+      return siblings.get(0).value();
+    }
+    long dueTimestamp = 0;
+    Map<String, Release> releases = new LinkedHashMap<>();
+    for (StoredRow sibling : siblings) {
+      dueTimestamp =
+          Math.max(dueTimestamp, sibling.parse(ReleasedObject.parser()).getDueTimestamp());
+      releases.putAll(parseReleases(sibling));
+    }
+    return createValue(
+            dueTimestamp,
+            Maps.transformValues(releases, Release::etag),
+            Maps.transformValues(
+                Maps.filterKeys(releases, StagingKeys::isNaturalKey), Release::versions))
+        .toByteString();
   }
 
   /** Returns the releases of {@code row} by object key. */

@@ -51,7 +51,6 @@ public final class ObjectWriter {
   private final Function<@Nullable Instant, Instant> deadlineLimiter;
   private final long maxSingleCopyBytes;
   private final CopyAttributes attributes;
-
   private final MultipartEtagDefect copyDefect = new MultipartEtagDefect();
   private final MultipartEtagDefect deleteDefect = new MultipartEtagDefect();
   private final OptionalCondition putCondition = new OptionalCondition();
@@ -69,7 +68,6 @@ public final class ObjectWriter {
     this.executor = executor;
     this.store = store;
     this.deadlineLimiter = deadlineLimiter;
-
     this.maxSingleCopyBytes = maxSingleCopyBytes;
     this.attributes = new CopyAttributes(store, maxSingleCopyBytes, assumesNoKmsContext);
   }

@@ -17,7 +17,6 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.RowUpdate;
 import io.listguard.server.index.proto.ShardUpdate;
-import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotOperation;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.TransactionId;
@@ -83,9 +82,9 @@ public final class Committer {
     operationPlanner = planner;
   }
 
-  /** Plans an operation for a partition that this node leads. */
-  public OperationPlanner.Plan planOperation(SlotOperation operation, Slot slot) {
-    return operationPlanner.planOperation(operation, slot);
+  /** Returns the planner for the partitions that this node leads. */
+  public OperationPlanner getOperationPlanner() {
+    return operationPlanner;
   }
 
   CompletableFuture<MutationResponse> applyOperation(int partition, SlotOperation operation) {

@@ -9,6 +9,7 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.RenameRows;
 import io.listguard.server.index.format.SlotKey;
+import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PathCheck;
@@ -18,6 +19,8 @@ import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.Update;
+import io.listguard.server.storage.Row;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -225,6 +228,20 @@ public final class Transaction {
     Map<Integer, Update> updates = new TreeMap<>();
     partitions.forEach((partition, changes) -> updates.put(partition, changes.toUpdate()));
     return committer.commit(updates, commit, background);
+  }
+
+  /** Removes and returns the puts of {@code table}. Their keys still conflict with locks. */
+  public List<Row> takePuts(Table table) {
+    List<Row> puts = new ArrayList<>();
+    for (PartitionChanges changes : partitions.values()) {
+      for (RowUpdate.Builder row : changes.rows.values()) {
+        if (row.hasValue() && table.contains(row.getKey())) {
+          puts.add(new Row(row.getKey(), row.getValue()));
+          row.clearValue();
+        }
+      }
+    }
+    return puts;
   }
 
   /** Returns this transaction as one write, or throws if it needs two phases. */

@@ -7,6 +7,7 @@ import com.google.protobuf.Int64Value;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
@@ -31,6 +32,7 @@ import io.listguard.server.index.slots.DirtyShards;
 import io.listguard.server.index.slots.ShardHistory;
 import io.listguard.server.index.slots.ShardWriter;
 import io.listguard.server.index.slots.SlotStore;
+import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,6 +64,7 @@ final class PartitionBatch {
   private final BufferedRows rows;
   private final Map<SlotKey, SlotState> slots = new HashMap<>();
   private final List<Prepare> prepares = new ArrayList<>();
+  private final Map<OperationPlanner, List<Row>> mergeableRows = new LinkedHashMap<>();
   private final LockTable locks;
   private final long horizon;
   private final long timestamp;
@@ -91,6 +94,11 @@ final class PartitionBatch {
     }
     check(write.getUpdate(), null);
     apply(write.getUpdate(), timestamp);
+  }
+
+  /** Makes {@link #finish} write what {@code planner} merges from these rows and its others. */
+  void addMergeableRows(OperationPlanner planner, List<Row> added) {
+    mergeableRows.computeIfAbsent(planner, unused -> new ArrayList<>()).addAll(added);
   }
 
   /** Returns the slot as the earlier commands of this batch left it. */
@@ -358,6 +366,9 @@ final class PartitionBatch {
   }
 
   RowBatch finish() {
+    mergeableRows.forEach(
+        (planner, unmerged) ->
+            planner.mergeRows(unmerged).forEach(row -> rows.put(row.key(), row.value())));
     shards.values().forEach(shard -> shard.finish(rows.getWrites()));
     return rows.getWrites();
   }

@@ -19,7 +19,6 @@ import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.Table;
-import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
@@ -63,7 +62,7 @@ public final class PartitionLeader {
   private final LockTable locks = new LockTable();
   private final ReservationTable reservations = new ReservationTable(locks);
   private final PartitionWriter writer;
-  private final OperationPlanner operationPlanner;
+  private final Supplier<OperationPlanner> operationPlanner;
   private volatile boolean registered;
 
   public PartitionLeader(
@@ -75,7 +74,7 @@ public final class PartitionLeader {
       DirectorySplitter splitter,
       Pacer pacer,
       SlotStoreConfig slotConfig,
-      OperationPlanner operationPlanner) {
+      Supplier<OperationPlanner> operationPlanner) {
     this.operationPlanner = operationPlanner;
     this.leadership = leadership;
     this.term = term;
@@ -154,8 +153,8 @@ public final class PartitionLeader {
           writeAfterSplit(
               request.getWrite().getUpdate(), request.getBackground(), batch -> request.getWrite());
       case OPERATION -> {
-        var queued = new QueuedOperation(request.getOperation(), operationPlanner);
-        yield writeAfterSplit(queued.describeUpdate(), /* background= */ false, queued::planWrite)
+        var queued = new QueuedOperation(request.getOperation(), operationPlanner.get());
+        yield writeAfterSplit(queued.describeUpdate(), /* background= */ false, queued)
             .thenApply(unused -> queued.getResponse());
       }
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
@@ -188,7 +187,7 @@ public final class PartitionLeader {
 
   /** A write that a split refuses waits for it here, because its retries would delay the split. */
   private CompletableFuture<PeerResponse> writeAfterSplit(
-      Update update, boolean background, Function<PartitionBatch, DirectWrite> planner) {
+      Update update, boolean background, WritePlanner planner) {
     return Futures.recover(
         writer.write(update, background, planner),
         ConflictException.class,

@@ -45,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,16 +138,17 @@ final class PartitionWriter {
 
   /** {@code update} names the shards of the write that {@code planner} returns, and its weight. */
   synchronized CompletableFuture<PeerResponse> write(
-      Update update, boolean background, Function<PartitionBatch, DirectWrite> planner) {
+      Update update, boolean background, WritePlanner planner) {
     submitDeferredResolves(/* background= */ true);
     return submit(
         PartitionCommand.Kind.WRITE,
         update,
         background,
         batch -> {
-          DirectWrite write = planner.apply(batch);
+          DirectWrite write = planner.planWrite(batch);
           reservations.checkUnreserved(write.getUpdate());
           batch.write(write, timestamps.getMoves());
+          planner.finishWrite(batch);
         });
   }
 

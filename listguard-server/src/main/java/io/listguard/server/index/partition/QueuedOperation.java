@@ -9,17 +9,19 @@ import io.listguard.server.index.proto.ShardUpdate;
 import io.listguard.server.index.proto.SlotOperation;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.Update;
+import io.listguard.server.storage.Row;
 import java.util.Collections;
 import java.util.List;
 
 /** An operation that is planned when its batch is evaluated. */
-final class QueuedOperation {
+final class QueuedOperation implements WritePlanner {
   /** Gives an operation the weight of its plan: a logged result, a task and an ownership row. */
   private static final List<RowUpdate> EXPECTED_ROWS =
       Collections.nCopies(3, RowUpdate.getDefaultInstance());
 
   private final SlotOperation operation;
   private final OperationPlanner planner;
+  private List<Row> mergeableRows = List.of();
   private MutationResponse response = MutationResponse.getDefaultInstance();
 
   QueuedOperation(SlotOperation operation, OperationPlanner planner) {
@@ -39,12 +41,21 @@ final class QueuedOperation {
         .build();
   }
 
-  DirectWrite planWrite(PartitionBatch batch) {
+  @Override
+  public DirectWrite planWrite(PartitionBatch batch) {
     OperationPlanner.Plan plan =
         planner.planOperation(
             operation, batch.readSlot(operation.getDirectoryId(), operation.getName()));
     response = plan.response();
+    mergeableRows = plan.mergeableRows();
     return plan.write();
+  }
+
+  @Override
+  public void finishWrite(PartitionBatch batch) {
+    if (!mergeableRows.isEmpty()) {
+      batch.addMergeableRows(planner, mergeableRows);
+    }
   }
 
   /** Returns the response of the last plan. */
