@@ -27,8 +27,10 @@ import java.util.stream.IntStream;
 /** The calls that only a gateway needs. Futures fail with a {@link ListGuardException}. */
 public final class GatewayClient {
   private final RequestSender sender;
+  private final NamespaceClient namespace;
 
-  GatewayClient(RequestSender sender) {
+  GatewayClient(RequestSender sender, NamespaceClient namespace) {
+    this.namespace = namespace;
     this.sender = sender;
   }
 
@@ -122,7 +124,6 @@ public final class GatewayClient {
 
   /** Returns when {@code path} or one of its ancestors was last renamed, or the epoch. */
   public CompletableFuture<Instant> findRenameTime(NamespacePath path) {
-    var namespace = new NamespaceClient(sender);
     List<NamespacePath> paths =
         IntStream.rangeClosed(1, path.getNames().size()).mapToObj(path::getAncestor).toList();
     return Calls.start(
@@ -138,25 +139,14 @@ public final class GatewayClient {
   }
 
   /**
-   * Deletes the directory at {@code path} if it is empty, has no marker and has {@code
-   * directoryId}.
+   * Renames {@code source}, and creates the parents of {@code destination}. Requires a guarded
+   * view.
    */
-  public CompletableFuture<Void> deleteUnusedDirectory(NamespacePath path, long directoryId) {
-    var conditional =
-        new RequestSender(
-            sender,
-            request -> {
-              if (request.hasMutation()) {
-                request.getMutationBuilder().getDeleteBuilder().setExpectedDirectoryId(directoryId);
-              }
-            });
+  public CompletableFuture<Void> renameWithParents(
+      NamespacePath source, NamespacePath destination, boolean overwrite) {
+    Batch rename = new Batch().rename(source.toString(), destination.toString(), overwrite);
     return Calls.start(
-        () ->
-            new NamespaceClient(conditional)
-                .apply(
-                    Mutation.deleteEmptiedDirectory(path.toString(), List.of()),
-                    /* createParents= */ false)
-                .thenRun(() -> {}));
+        () -> namespace.apply(Mutation.of(rename), /* createParents= */ true).thenRun(() -> {}));
   }
 
   /** Shows earlier guards a put or delete of {@code path} that may have changed no entry. */

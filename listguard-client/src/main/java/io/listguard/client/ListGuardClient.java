@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -69,18 +68,16 @@ public final class ListGuardClient implements AutoCloseable {
     fileContext = new OpenFile.Context(sender.getScheduler(), namespace, store, store.getTimeout());
   }
 
-  private ListGuardClient(ListGuardClient origin, Consumer<Request.Builder> decorator) {
-    this(origin, new RequestSender(origin.sender, decorator), (path, id) -> {});
+  private ListGuardClient(
+      ListGuardClient origin, Consumer<Request.Builder> decorator, boolean guarded) {
+    this(origin, new RequestSender(origin.sender, decorator), guarded);
   }
 
-  private ListGuardClient(
-      ListGuardClient origin,
-      RequestSender sender,
-      ObjLongConsumer<NamespacePath> creationListener) {
+  private ListGuardClient(ListGuardClient origin, RequestSender sender, boolean guarded) {
     this.sender = sender;
     store = origin.store;
     partSize = origin.partSize;
-    namespace = new NamespaceClient(sender, origin.namespace, creationListener);
+    namespace = new NamespaceClient(sender, origin.namespace, guarded);
     listings = new ListingClient(sender, origin.listings);
     creator = new FileCreator(namespace, origin.creator.leases(), store);
     fileContext = origin.fileContext;
@@ -91,23 +88,18 @@ public final class ListGuardClient implements AutoCloseable {
    * rights too. It shares this client's connections, caches and leases, so closing one closes both.
    */
   public ListGuardClient createViewFor(Principal s3Client) {
-    return new ListGuardClient(this, request -> request.setS3Client(s3Client));
+    return new ListGuardClient(
+        this, request -> request.setS3Client(s3Client), /* guarded= */ false);
   }
 
   /**
    * Returns a view for a gateway, whose mutations carry the guard that {@code guards} returns just
-   * before each is sent. It may throw a {@link RequestException} instead.
+   * before each is sent. It may throw a {@link RequestException} instead. Missing parents are
+   * created atomically with the mutation that needs them.
    */
   public ListGuardClient createGuardedView(Supplier<MutationGuard> guards) {
-    return new ListGuardClient(this, request -> GatewayClient.addGuard(request, guards));
-  }
-
-  /**
-   * Returns a view that passes the path and id of each directory that it creates to {@code
-   * listener}.
-   */
-  public ListGuardClient createObservedView(ObjLongConsumer<NamespacePath> listener) {
-    return new ListGuardClient(this, sender, listener);
+    return new ListGuardClient(
+        this, request -> GatewayClient.addGuard(request, guards), /* guarded= */ true);
   }
 
   /**
@@ -116,7 +108,7 @@ public final class ListGuardClient implements AutoCloseable {
    * returns, they may still cover a direct write.
    */
   public ListGuardClient createDeferringView() {
-    return new ListGuardClient(this, sender.createDeferringView(), (path, id) -> {});
+    return new ListGuardClient(this, sender.createDeferringView(), /* guarded= */ false);
   }
 
   /** Waits for what the finished calls of a {@link #createDeferringView} have left out. */
@@ -129,7 +121,7 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   public GatewayClient getGatewayClient() {
-    return new GatewayClient(sender);
+    return new GatewayClient(sender, namespace);
   }
 
   public static ClientBuilder builder() {

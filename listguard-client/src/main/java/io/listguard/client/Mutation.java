@@ -122,6 +122,14 @@ final class Mutation {
     return List.copyOf(targetsByParent.keySet());
   }
 
+  /**
+   * Returns whether the mutation removes a name from {@code parent}, which must therefore exist.
+   */
+  boolean removesFrom(NamespacePath parent) {
+    return removedPaths.stream()
+        .anyMatch(path -> NamespacePath.parse(path).getParent().equals(parent));
+  }
+
   List<String> getRemovedPaths() {
     return removedPaths;
   }
@@ -138,7 +146,7 @@ final class Mutation {
   MutationRequest bind(RequestId requestId, List<ResolvedDirectory> parents) {
     for (ResolvedDirectory parent : parents) {
       for (Target.Builder target : Objects.requireNonNull(targetsByParent.get(parent.path()))) {
-        target.setParent(parent.handle());
+        target.setParent(parent.handle()).setMissingParentCount(parent.missingCount());
       }
     }
     return request.setRequestId(requestId).build();

@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -57,29 +56,29 @@ final class NamespaceClient {
   private final RequestSender sender;
   private final Scheduler scheduler;
   private final HandleCache handles;
-  private final ObjLongConsumer<NamespacePath> creationListener;
+  private final boolean guarded;
   private final Map<NamespacePath, PendingCreation> pendingCreations;
 
   NamespaceClient(RequestSender sender) {
     this.sender = sender;
     this.scheduler = sender.getScheduler();
     handles = new HandleCache();
-    creationListener = (path, id) -> {};
+    guarded = false;
     pendingCreations = new ConcurrentHashMap<>();
   }
 
   /** Shares the caches of {@code origin}. */
   NamespaceClient(RequestSender sender, NamespaceClient origin) {
-    this(sender, origin, origin.creationListener);
+    this(sender, origin, origin.guarded);
   }
 
-  /** {@code creationListener} gets the path and id of each directory that this client creates. */
-  NamespaceClient(
-      RequestSender sender,
-      NamespaceClient origin,
-      ObjLongConsumer<NamespacePath> creationListener) {
+  /**
+   * If {@code sender} adds a guard to each mutation, set {@code guarded}. A mutation then creates
+   * its missing parents in its own transaction.
+   */
+  NamespaceClient(RequestSender sender, NamespaceClient origin, boolean guarded) {
     this.sender = sender;
-    this.creationListener = creationListener;
+    this.guarded = guarded;
     scheduler = origin.scheduler;
     handles = origin.handles;
     pendingCreations = origin.pendingCreations;
@@ -138,12 +137,7 @@ final class NamespaceClient {
                     new ResolvedDirectory(
                         path,
                         response.getMutation().getCreatedDirectory(),
-                        response.getIncarnation())))
-        .thenApply(
-            created -> {
-              creationListener.accept(path, created.handle().getDirectoryId());
-              return created;
-            });
+                        response.getIncarnation())));
   }
 
   /** Creates the missing directories of {@code path}, with the likelier request first. */
@@ -308,9 +302,9 @@ final class NamespaceClient {
             .setUnchangedSince(parent.handle().getResolvedTimestamp())
             .setWrittenPath(parent.path().toString())
             .build();
-    var guarded =
+    var guardedSender =
         new RequestSender(sender, request -> GatewayClient.addGuard(request, () -> guard));
-    return new NamespaceClient(guarded, this).apply(mutation, /* createParents= */ true);
+    return new NamespaceClient(guardedSender, this).apply(mutation, /* createParents= */ true);
   }
 
   private CompletableFuture<ResolvedDirectory> resolve(
@@ -374,12 +368,14 @@ final class NamespaceClient {
       Mutation mutation, boolean createParents, long deadline) {
     List<NamespacePath> parents = mutation.getParents();
     CompletableFuture<List<ResolvedDirectory>> resolution =
-        resolveThroughCache(parents, createParents, deadline);
+        createParents && guarded
+            ? Futures.mapAll(parents, parent -> resolveForWrite(mutation, parent, deadline))
+            : resolveThroughCache(parents, createParents, deadline);
     return Calls.recover(
             resolution,
             ErrorCode.PERMISSION_DENIED,
             () ->
-                createParents || mutation.getRemovedPaths().isEmpty()
+                mutation.getRemovedPaths().isEmpty()
                     ? resolution
                     : reportRefusal(mutation, deadline).thenCompose(unused -> resolution))
         .thenCompose(
@@ -394,6 +390,28 @@ final class NamespaceClient {
                       parents.forEach(parent -> handles.removeSubtree(parent.toString()));
                       return resolveAndApply(mutation, createParents, deadline);
                     }));
+  }
+
+  private CompletableFuture<ResolvedDirectory> resolveForWrite(
+      Mutation mutation, NamespacePath parent, long deadline) {
+    CompletableFuture<ResolvedDirectory> resolved =
+        resolveThroughCache(List.of(parent), /* createMissing= */ false, deadline)
+            .thenApply(directories -> directories.get(0));
+    return mutation.removesFrom(parent) ? resolved : recoverAtAncestor(resolved, parent, deadline);
+  }
+
+  /** An ancestor's handle is not taken from the cache, where a refusal would leave it. */
+  private CompletableFuture<ResolvedDirectory> recoverAtAncestor(
+      CompletableFuture<ResolvedDirectory> resolved, NamespacePath path, long deadline) {
+    return Calls.recover(
+        resolved,
+        ErrorCode.NOT_FOUND,
+        () ->
+            recoverAtAncestor(
+                    resolve(path.getParent(), /* createMissing= */ false, deadline),
+                    path.getParent(),
+                    deadline)
+                .thenApply(ancestor -> ancestor.toMissingChild(path)));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.OpenFile;
+import io.listguard.client.StagedObject;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
@@ -301,7 +302,6 @@ final class GatewayBucket implements S3Backend {
     checkStorageClass(metadata);
     checkDirectoryCondition(key, condition.expectedEtag());
     RequestGuard guard = getGuard(S3Operation.PUT, key, condition);
-    var parents = new MissingParents(client, path);
     if (!key.endsWith("/")) {
       CreateOptions options = toOptions(condition, MetadataEncoding.fromRequest(metadata));
       return client
@@ -315,7 +315,7 @@ final class GatewayBucket implements S3Backend {
                           guard.applyWrite(
                               path,
                               object.publicEtag(),
-                              guarded -> parents.commitFile(guarded, object, options))));
+                              guarded -> commitFile(guarded, path, object, options))));
     }
     return CompletableFuture.completedFuture(
         new BufferedWriter(
@@ -325,20 +325,26 @@ final class GatewayBucket implements S3Backend {
                 throw createContentError(key);
               }
               return guard.applyWrite(
-                  path,
-                  EMPTY_CONTENT_ETAG,
-                  guarded -> createDirectory(guarded, path, parents, condition));
+                  path, EMPTY_CONTENT_ETAG, guarded -> createDirectory(guarded, path, condition));
             }));
   }
 
+  /** Commits {@code object} with its missing parents, and returns the file's ETag. */
+  static CompletableFuture<String> commitFile(
+      ListGuardClient guarded, NamespacePath path, StagedObject object, CreateOptions options) {
+    // A file with an expected ETag has its parents.
+    return guarded
+        .commitStagedAsync(
+            path.toString(),
+            object,
+            options.expectedEtag() == null ? options.withParents() : options)
+        .thenApply(FileInfo::etag);
+  }
+
   private CompletableFuture<String> createDirectory(
-      ListGuardClient guarded,
-      NamespacePath path,
-      MissingParents parents,
-      WriteCondition condition) {
-    return parents
-        .runWrite(
-            guarded, view -> view.createMarkerAsync(path.toString(), condition.expectAbsent()))
+      ListGuardClient guarded, NamespacePath path, WriteCondition condition) {
+    return guarded
+        .createMarkerAsync(path.toString(), condition.expectAbsent())
         // The directory may have existed.
         .thenCompose(
             unused ->

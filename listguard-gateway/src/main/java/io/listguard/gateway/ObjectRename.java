@@ -3,7 +3,6 @@ package io.listguard.gateway;
 import io.listguard.client.Batch;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
-import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.s3api.S3Backend.WriteCondition;
 import io.listguard.s3api.S3Exception;
@@ -12,8 +11,6 @@ import java.util.concurrent.Executor;
 
 /** One rename, which creates the destination's parents and removes the source's empty ones. */
 final class ObjectRename {
-  private static final int MAX_ATTEMPT_COUNT = 8;
-
   private final ListGuardClient client;
   private final Executor executor;
   private final String sourceKey;
@@ -21,8 +18,6 @@ final class ObjectRename {
   private final NamespacePath source;
   private final NamespacePath destination;
   private final WriteCondition condition;
-  private final MissingParents parents;
-  private int attemptCount;
 
   ObjectRename(
       ListGuardClient client,
@@ -37,7 +32,6 @@ final class ObjectRename {
     this.source = GatewayBucket.toPath(sourceKey);
     this.destination = GatewayBucket.toPath(destinationKey);
     this.condition = condition;
-    this.parents = new MissingParents(client, destination);
   }
 
   CompletableFuture<Void> renameObject(RequestGuard guard) {
@@ -46,15 +40,10 @@ final class ObjectRename {
             source,
             destination,
             guarded ->
-                parents.runWrite(
-                    guarded,
-                    view ->
-                        Futures.repeatWhile(
-                            () ->
-                                client
-                                    .lookupAsync(source.toString())
-                                    .thenAccept(this::checkKind)
-                                    .thenCompose(unused -> attemptRename(view)))));
+                client
+                    .lookupAsync(source.toString())
+                    .thenAccept(this::checkKind)
+                    .thenCompose(unused -> applyRename(guarded)));
     // If the source is missing, an earlier attempt may have stopped before it removed the parents.
     return GatewayErrors.isNotFound(result)
         .thenCompose(
@@ -78,27 +67,14 @@ final class ObjectRename {
     }
   }
 
-  /** Returns whether another request has removed the source or the destination's empty parent. */
-  private CompletableFuture<Boolean> attemptRename(ListGuardClient guarded) {
-    if (++attemptCount > MAX_ATTEMPT_COUNT) {
-      throw new S3Exception(
-          S3Exception.Code.SLOW_DOWN,
-          "Concurrent requests removed %s %d times"
-              .formatted(destination.getParent(), MAX_ATTEMPT_COUNT));
-    }
-    Batch batch =
-        new Batch().rename(source.toString(), destination.toString(), !condition.expectAbsent());
+  private CompletableFuture<Void> applyRename(ListGuardClient guarded) {
+    boolean overwrite = !condition.expectAbsent();
     String expectedEtag = condition.expectedEtag();
-    if (expectedEtag != null) {
-      return guarded
-          .applyAsync(batch.deleteIfMatch(destination.toString(), expectedEtag))
-          .thenApply(unused -> false);
-    }
-    CompletableFuture<Void> parentCreation =
-        attemptCount == 1
-            ? CompletableFuture.completedFuture(null)
-            : guarded.createDirectoriesAsync(destination.getParent().toString());
-    return GatewayErrors.isNotFound(
-        parentCreation.thenCompose(unused -> guarded.applyAsync(batch)));
+    return expectedEtag == null
+        ? guarded.getGatewayClient().renameWithParents(source, destination, overwrite)
+        : guarded.applyAsync(
+            new Batch()
+                .rename(source.toString(), destination.toString(), overwrite)
+                .deleteIfMatch(destination.toString(), expectedEtag));
   }
 }

@@ -117,13 +117,12 @@ final class StagedUploads {
     var hasher = Hashing.sha256().newHasher().putString(id.staged().key(), UTF_8);
     parts.forEach(part -> hasher.putInt(part.partNumber()).putString(part.etag(), UTF_8));
     long token = hasher.hash().asLong();
-    var parents = new MissingParents(client, path);
     CompletableFuture<String> committed =
         guard.applyWrite(
             path,
             /* etag= */ "",
             guarded ->
-                // An upload that has ended must not create the parents again.
+                // An upload that has ended must not be assembled.
                 client
                     .getGatewayClient()
                     .checkStagingKey(id.staged().key())
@@ -138,8 +137,9 @@ final class StagedUploads {
                                     + length
                                     + " bytes, and not x-amz-mp-object-size");
                           }
-                          return parents.commitFile(
+                          return GatewayBucket.commitFile(
                               guarded,
+                              path,
                               new StagedObject(
                                   id.staged().key(), length, head.summary().etag(), token),
                               GatewayBucket.toOptions(

@@ -87,6 +87,7 @@ class EmptyParentsTest {
 
   @Test
   void renameRecreatesAConcurrentlyRemovedParent() {
+    namespace.paths.add("/c");
     removeBeforeFirstRename("/c");
     scheduler.await(renameFile());
     assertThat(namespace.paths).containsExactly("/c", "/c/file");
@@ -108,7 +109,7 @@ class EmptyParentsTest {
   }
 
   @Test
-  void failedRenameRemovesOnlyTheParentsThatItCreated() {
+  void failedRenameLeavesOnlyTheParentsThatExisted() {
     namespace.paths.add("/c");
     removeBeforeFirstRename("/a/b/file");
     assertFailure(
@@ -121,7 +122,7 @@ class EmptyParentsTest {
   void failedRenameKeepsAParentThatAnotherClientCreated() {
     namespace.interceptor =
         mutation -> {
-          if (mutation.hasCreateDirectory()) {
+          if (mutation.hasRename()) {
             namespace.paths.add("/c");
             throw new RequestException(ErrorCode.CONCURRENT_CHANGE, "/c/file");
           }

@@ -70,19 +70,27 @@ final class FakeNamespace implements RpcChannel {
       }
       removePath(path);
     } else if (mutation.hasRename()) {
-      String destination = resolveTarget(mutation.getRename().getDestination());
+      resolveTarget(mutation.getRename().getDestination());
       removePath(resolveTarget(mutation.getRename().getSource()));
-      paths.add(destination);
+      addTarget(mutation.getRename().getDestination());
     } else if (mutation.hasCreateFile()) {
-      paths.add(resolveTarget(mutation.getCreateFile().getTarget()));
+      addTarget(mutation.getCreateFile().getTarget());
     } else {
-      paths.add(resolveTarget(mutation.getCreateDirectory().getTarget()));
+      addTarget(mutation.getCreateDirectory().getTarget());
+    }
+  }
+
+  private void addTarget(Target target) {
+    NamespacePath path = NamespacePath.parse(resolveTarget(target));
+    for (int height = 0; height <= target.getMissingParentCount(); height++) {
+      paths.add(path.getAncestor(path.getNames().size() - height).toString());
     }
   }
 
   private String resolveTarget(Target target) {
-    checkExists(
-        NamespacePath.parse(target.getPath()).getParent().toString(), ErrorCode.DIRECTORY_MOVED);
+    NamespacePath path = NamespacePath.parse(target.getPath());
+    int existingDepth = path.getNames().size() - 1 - target.getMissingParentCount();
+    checkExists(path.getAncestor(existingDepth).toString(), ErrorCode.DIRECTORY_MOVED);
     return target.getPath();
   }
 

@@ -134,6 +134,15 @@ class GatewayUsersIT {
   }
 
   @Test
+  void putNeedsTheWriteRightOnEachMissingParent() throws IOException {
+    try (S3Client user = createUser(describeUser(73, Right.RIGHT_WRITE, "/absent/team"))) {
+      assertRefused("AccessDenied", () -> putObject(user, "absent/team/day/file"));
+      fixture.client().createDirectories("/absent");
+      putObject(user, "absent/team/day/file");
+    }
+  }
+
+  @Test
   void keyPairHasOnlyTheRightsOfItsToken() throws IOException {
     try (S3Client writer = createUser(describeUser(1, Right.RIGHT_WRITE, "/team"));
         S3Client reader = createUser(describeUser(2, Right.RIGHT_READ, "/team"));

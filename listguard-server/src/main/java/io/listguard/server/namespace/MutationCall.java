@@ -96,7 +96,8 @@ final class MutationCall {
       throw new RequestException(ErrorCode.INVALID_ARGUMENT, "request_id has no timestamp");
     }
     steps = MutationStep.parse(request);
-    steps.forEach(step -> operands.addAll(step.getOperands()));
+    steps.forEach(
+        step -> step.getOperands().forEach(operand -> operands.add(operand.toChildOfHandle())));
     firstSlot =
         new SlotKey(operands.get(0).handle().getDirectoryId(), operands.get(0).path().getName());
     isLargeBatch = steps.size() > 1 && index.needsReservation(operands.size());

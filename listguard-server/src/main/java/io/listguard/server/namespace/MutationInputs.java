@@ -61,9 +61,30 @@ final class MutationInputs {
    *
    * @param usuallyAbsent whether a first attempt may assume, without a read, that it has no entry
    * @param needsEmptiness whether the mutation depends on a directory there being empty
+   * @param missingParentCount the number of directories between {@code handle} and {@code path}
    */
   record Operand(
-      NamespacePath path, DirectoryHandle handle, boolean usuallyAbsent, boolean needsEmptiness) {}
+      NamespacePath path,
+      DirectoryHandle handle,
+      boolean usuallyAbsent,
+      boolean needsEmptiness,
+      int missingParentCount) {
+    Operand(
+        NamespacePath path, DirectoryHandle handle, boolean usuallyAbsent, boolean needsEmptiness) {
+      this(path, handle, usuallyAbsent, needsEmptiness, /* missingParentCount= */ 0);
+    }
+
+    /** Returns the name on {@code path} that is in the directory of {@code handle}. */
+    Operand toChildOfHandle() {
+      return missingParentCount == 0
+          ? this
+          : new Operand(
+              path.getAncestor(path.getNames().size() - missingParentCount),
+              handle,
+              /* usuallyAbsent= */ true,
+              /* needsEmptiness= */ false);
+    }
+  }
 
   private final Index index;
   private final PathResolver paths;
@@ -364,6 +385,11 @@ final class MutationInputs {
             && directory.getMarkerState() == MarkerState.MARKER_DELETED
         ? Removal.Kind.EMPTY_DIRECTORY
         : emptyRemovalKind;
+  }
+
+  /** Lets later steps of the mutation write in a directory that it creates. */
+  void addParent(IndexedDirectory created) {
+    parents.put(created.path(), created);
   }
 
   Position getPosition(NamespacePath path) {

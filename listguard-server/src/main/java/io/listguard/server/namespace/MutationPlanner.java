@@ -95,10 +95,9 @@ final class MutationPlanner {
         .thenCompose(
             unused -> {
               CompletableFuture<MutationResponse> planned =
-                  Futures.call(() -> planSteps(caller.principal()))
+                  Futures.call(() -> planWithParents(caller.principal()))
                       .thenCompose(response -> checkProtection(caller, response))
-                      .thenCompose(
-                          response -> checkGuard(guard, operands).thenApply(checked -> response));
+                      .thenCompose(response -> checkGuard(guard).thenApply(checked -> response));
               return Futures.recover(
                       planned,
                       RequestException.class,
@@ -111,13 +110,15 @@ final class MutationPlanner {
             });
   }
 
-  private CompletableFuture<Void> checkGuard(
-      @Nullable GuardChecker guard, List<MutationInputs.Operand> operands) {
+  private CompletableFuture<Void> checkGuard(@Nullable GuardChecker guard) {
     return guard == null
         ? CompletableFuture.completedFuture(null)
         : guard.checkMutation(
             transaction,
-            operands.stream().map(operand -> inputs.getPosition(operand.path())).toList(),
+            steps.stream()
+                .flatMap(step -> step.getOperands().stream())
+                .map(operand -> inputs.getPosition(operand.path()))
+                .toList(),
             steps.get(0) instanceof MutationStep.FileCreation step
                 ? step.request().getFile().getEtag()
                 : "");
@@ -142,6 +143,37 @@ final class MutationPlanner {
           .thenApply(unused -> response);
     }
     return checked;
+  }
+
+  private CompletableFuture<MutationResponse> planWithParents(String principal) {
+    List<MutationInputs.Operand> operands = steps.get(0).getOperands();
+    MutationInputs.Operand target = operands.get(operands.size() - 1);
+    if (target.missingParentCount() == 0) {
+      return planSteps(principal);
+    }
+    NamespacePath highest = target.toChildOfHandle().path();
+    Entry existing = inputs.getEntry(inputs.getPosition(highest));
+    if (existing != null) {
+      throw existing.hasFile()
+          ? NamespaceErrors.create(ErrorCode.NOT_A_DIRECTORY, highest)
+          : new RequestException(ErrorCode.DIRECTORY_MOVED, "Directory " + highest + " exists now");
+    }
+    return index
+        .allocateNumbers(target.missingParentCount())
+        .thenCompose(
+            firstNumber -> {
+              for (int i = 0; i < target.missingParentCount(); i++) {
+                NamespacePath path = target.path().getAncestor(highest.getNames().size() + i);
+                inputs.addParent(
+                    addDirectory(inputs.getPosition(path), firstNumber + i, MarkerState.UNMARKED));
+              }
+              return planSteps(principal);
+            })
+        .thenApply(
+            response ->
+                response.toBuilder()
+                    .setCreatedParentId(inputs.getPosition(target.path()).parent().getId())
+                    .build());
   }
 
   private CompletableFuture<MutationResponse> planSteps(String principal) {
@@ -195,20 +227,8 @@ final class MutationPlanner {
         .allocateNumbers(1)
         .thenApply(
             number -> {
-              SlotKey slot = position.toSlotKey();
-              long id =
-                  DirectoryIds.create(number, /* backed= */ false, transaction.getPartition(slot));
-              PathResolver.putLink(transaction, id, slot);
-              add(
-                  position,
-                  Entry.newBuilder()
-                      .setDirectory(
-                          DirectoryEntry.newBuilder()
-                              .setDirectoryId(id)
-                              .setMarkerState(
-                                  request.getMarked()
-                                      ? MarkerState.MARKED
-                                      : MarkerState.UNMARKED)));
+              MarkerState state = request.getMarked() ? MarkerState.MARKED : MarkerState.UNMARKED;
+              long id = addDirectory(position, number, state).getId();
               return MutationResponse.newBuilder()
                   .setModificationTimeMillis(timeMillis)
                   .setCreatedDirectory(position.parent().toHandle(timestamp).setDirectoryId(id))
@@ -229,10 +249,17 @@ final class MutationPlanner {
     }
   }
 
-  private void add(Position position, Entry.Builder builder) {
-    applyCreation(
-        new NamespaceChange.Created(
-            position, builder.setModificationTimeMillis(timeMillis).build()));
+  private IndexedDirectory addDirectory(Position position, long number, MarkerState state) {
+    SlotKey slot = position.toSlotKey();
+    long id = DirectoryIds.create(number, /* backed= */ false, transaction.getPartition(slot));
+    PathResolver.putLink(transaction, id, slot);
+    Entry entry =
+        Entry.newBuilder()
+            .setDirectory(DirectoryEntry.newBuilder().setDirectoryId(id).setMarkerState(state))
+            .setModificationTimeMillis(timeMillis)
+            .build();
+    applyCreation(new NamespaceChange.Created(position, entry));
+    return position.parent().resolveChild(position.name(), entry);
   }
 
   private void applyCreation(NamespaceChange.Created created) {

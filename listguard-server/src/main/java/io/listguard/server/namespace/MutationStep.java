@@ -55,6 +55,28 @@ sealed interface MutationStep {
 
   /** Returns at least one step, or throws a {@link RequestException} for an invalid request. */
   static List<MutationStep> parse(MutationRequest request) {
+    List<MutationStep> steps = parseOperation(request);
+    if (request.hasBatch() || !request.hasGuard()) {
+      steps.forEach(step -> step.getOperands().forEach(MutationStep::checkParentsExist));
+    }
+    return steps;
+  }
+
+  private static void checkParentsExist(MutationInputs.Operand operand) {
+    if (operand.missingParentCount() != 0) {
+      throw createParentCountError(operand.path());
+    }
+  }
+
+  private static RequestException createParentCountError(NamespacePath path) {
+    return new RequestException(
+        ErrorCode.INVALID_ARGUMENT,
+        "missing_parent_count of "
+            + path
+            + " must be less than its depth, and requires the new name of a single mutation with a guard");
+  }
+
+  private static List<MutationStep> parseOperation(MutationRequest request) {
     return switch (request.getOperationCase()) {
       case CREATE_FILE -> List.of(parse(request.getCreateFile()));
       case CREATE_DIRECTORY -> List.of(parse(request.getCreateDirectory()));
@@ -143,15 +165,26 @@ sealed interface MutationStep {
   }
 
   private static MutationInputs.Operand parseExisting(Target target, boolean needsEmptiness) {
+    NamespacePath path = parsePath(target);
+    if (target.getMissingParentCount() != 0) {
+      throw createParentCountError(path);
+    }
     return new MutationInputs.Operand(
-        parsePath(target), target.getParent(), /* usuallyAbsent= */ false, needsEmptiness);
+        path, target.getParent(), /* usuallyAbsent= */ false, needsEmptiness);
   }
 
   private static MutationInputs.Operand parseNew(Target target, boolean needsEmptiness) {
     NamespacePath path = parsePath(target);
     path.checkCreatable();
+    int missingCount = target.getMissingParentCount();
+    if (missingCount < 0 || missingCount >= path.getNames().size()) {
+      throw createParentCountError(path);
+    }
+    for (int height = 1; height <= missingCount; height++) {
+      path.getAncestor(path.getNames().size() - height).checkCreatable();
+    }
     return new MutationInputs.Operand(
-        path, target.getParent(), /* usuallyAbsent= */ true, needsEmptiness);
+        path, target.getParent(), /* usuallyAbsent= */ true, needsEmptiness, missingCount);
   }
 
   private static NamespacePath parsePath(Target target) {

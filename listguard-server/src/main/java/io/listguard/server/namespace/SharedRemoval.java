@@ -31,7 +31,7 @@ record SharedRemoval(
     Duration replyTimeout) {
   CompletableFuture<MutationResponse> finishCall(MutationResponse response) {
     long commitNanos = scheduler.nanoTime();
-    return copySources()
+    return copySources(response.getCreatedParentId())
         .thenCompose(
             renameSecond ->
                 deleteObjects(response.getScansSubtrees() ? response.getCutoffEpochSecond() : 0)
@@ -67,7 +67,12 @@ record SharedRemoval(
     return replyTimeout.minusNanos(scheduler.nanoTime() - startNanos);
   }
 
-  private CompletableFuture<Long> copySources() {
+  private CompletableFuture<Long> copySources(long createdParentId) {
+    if (createdParentId != 0) {
+      Rename.Builder rename = request.getRename().toBuilder();
+      rename.getDestinationBuilder().getParentBuilder().setDirectoryId(createdParentId);
+      return listener.finishRenames(List.of(rename.build()), getRemainingTime());
+    }
     return getRenames().isEmpty()
         ? completedFuture(0L)
         : listener.finishRenames(getRenames(), getRemainingTime());

@@ -16,6 +16,7 @@ import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.Right;
 import io.listguard.protocol.wire.Target;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Decides whether a principal's grants cover a request. */
@@ -140,7 +141,7 @@ public final class Rights {
       case WATCH_PATH -> Stream.of(request.getWatchPath());
       case MUTATION ->
           Stream.concat(
-              getTargets(request.getMutation()).map(Target::getPath),
+              getTargets(request.getMutation()).mapMulti(Rights::addWrittenPaths),
               getPaths(request.getMutation().getGuard()));
       case GATEWAY -> hasNoPath(request) ? Stream.of("/") : getPaths(request.getGateway());
       case OVERLAY ->
@@ -185,6 +186,19 @@ public final class Rights {
       case CHECK_PAGE_END -> Stream.of(getListedPath(request.getCheckPageEnd()));
       default -> Stream.empty();
     };
+  }
+
+  /** Adds the target's path and, if the mutation creates parents, that of the highest. */
+  private static void addWrittenPaths(Target target, Consumer<String> paths) {
+    String path = target.getPath();
+    paths.accept(path);
+    int length = path.length();
+    for (int i = 0; i < target.getMissingParentCount() && length > 0; i++) {
+      length = path.lastIndexOf('/', length - 1);
+    }
+    if (length > 0 && length < path.length()) {
+      paths.accept(path.substring(0, length));
+    }
   }
 
   private static String getListedPath(PageEnd end) {
