@@ -157,6 +157,11 @@ final class GatewayBucket implements S3Backend {
     return budget.isOverHalfFull();
   }
 
+  @Override
+  public boolean sendsEarlyStatus() {
+    return true;
+  }
+
   private RequestGuard createGuard(MutationContext context) {
     return new RequestGuard(client, scheduler, stalls, context, access.user().getTokenId());
   }

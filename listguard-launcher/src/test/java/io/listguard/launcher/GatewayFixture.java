@@ -16,6 +16,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** A cluster with one gateway and a short lag, and clients of the gateway, store and index. */
 record GatewayFixture(
@@ -70,12 +71,15 @@ record GatewayFixture(
   }
 
   private static S3Client connect(String accessKey, String secretKey, URI endpoint) {
+    return configureClient(accessKey, secretKey, endpoint).build();
+  }
+
+  static S3ClientBuilder configureClient(String accessKey, String secretKey, URI endpoint) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(Region.US_EAST_1)
         .credentialsProvider(
-            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
-        .build();
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)));
   }
 
   void importDirectory(String path) throws IOException {

@@ -463,6 +463,22 @@ class GatewayRequestsIT {
   }
 
   @Test
+  void copyGetsItsStatusWhileTheStoreIsPaused() throws IOException {
+    putText("early/source", "content");
+    ClusterProcess store = fixture.cluster().getProcesses(ProcessRole.STORE).get(0);
+    var headers = Map.of("x-amz-copy-source", bucket + "/early/source", "connection", "close");
+    store.pause();
+    try (var copy = new RawS3Request(fixture.cluster(), "PUT", "early/copy", headers, 0)) {
+      assertThat(copy.readStatus()).isEqualTo(200);
+      store.resume();
+      assertThat(copy.skipBody()).isPositive();
+    } finally {
+      store.resume();
+    }
+    assertThat(readText("early/copy")).isEqualTo("content");
+  }
+
+  @Test
   void retriedRenameAppliesOnce() {
     var headers = Map.of("x-amz-rename-source", "token/job/file", "x-amz-client-token", "commit-1");
     putText("token/job/file", "first job");

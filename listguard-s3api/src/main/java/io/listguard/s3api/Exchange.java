@@ -132,6 +132,24 @@ final class Exchange {
     return getWriter().thenCompose(opened -> opened.write(bytes));
   }
 
+  /** S3's clients expect white space before the document of these requests alone. */
+  boolean allowsEarlyResponse() {
+    return backend.sendsEarlyStatus()
+        && (allowsEmbeddedError() || operation == S3Operation.DELETE_OBJECTS);
+  }
+
+  /** Returns whether clients look for an error document after the status 200. */
+  boolean allowsEmbeddedError() {
+    return operation == S3Operation.COPY
+        || operation == S3Operation.COPY_PART
+        || operation == S3Operation.COMPLETE_UPLOAD;
+  }
+
+  /** Returns a response with the headers that the result will have. */
+  S3Response createEarlyHead() {
+    return AttributeHeaders.confirmEncryption(request.headers(), new S3Response(200));
+  }
+
   /** Verifies the body and runs the request. */
   CompletableFuture<S3Response> finish() {
     decoder.finish();

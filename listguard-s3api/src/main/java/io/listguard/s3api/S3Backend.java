@@ -88,6 +88,11 @@ public interface S3Backend {
     return false;
   }
 
+  /** Returns whether a long copy, completion or bulk delete gets its status before its result. */
+  default boolean sendsEarlyStatus() {
+    return false;
+  }
+
   /** Returns the clock against which signatures expire. */
   Instant getTime();
 

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -67,6 +68,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private String requestId = "";
   private boolean headRequest;
   private boolean keepAlive;
+  private boolean allowsChunks;
   private boolean busy;
 
   S3Connection(Channel channel, InstantSource clock, Authenticator authenticator, String bucket) {
@@ -106,6 +108,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private void startExchange(HttpRequest request) {
     requestId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     keepAlive = HttpUtil.isKeepAlive(request);
+    allowsChunks = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headRequest = request.method().equals(HttpMethod.HEAD);
     rejection = null;
     requestEnd = new CompletableFuture<>();
@@ -177,9 +180,14 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   private void finishExchange() {
     try {
       if (exchange != null) {
-        CompletableFuture<S3Response> response = exchange.finish();
+        Exchange finished = exchange;
+        CompletableFuture<S3Response> response = finished.finish();
         exchange = null;
-        await(response, this::sendResponse, this::sendError);
+        if (allowsChunks && finished.allowsEarlyResponse()) {
+          awaitLongRequest(finished, response);
+        } else {
+          await(response, this::sendResponse, this::sendError);
+        }
       }
     } catch (RuntimeException e) {
       reject(e);
@@ -187,6 +195,34 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     if (rejection != null) {
       sendError(rejection);
     }
+  }
+
+  private void awaitLongRequest(Exchange finished, CompletableFuture<S3Response> result) {
+    var early = new EarlyResponse(channel, () -> addCommonHeaders(finished.createEarlyHead()));
+    await(
+        result,
+        response -> {
+          if (early.stopPadding()) {
+            endEarlyResponse(response);
+          } else {
+            sendResponse(response);
+          }
+        },
+        failure -> {
+          if (!early.stopPadding()) {
+            sendError(failure);
+          } else if (finished.allowsEmbeddedError()) {
+            sendError(failure, this::endEarlyResponse);
+          } else {
+            // A client would take a complete body for a success.
+            sendError(failure, unused -> channel.close());
+          }
+        });
+  }
+
+  private void endEarlyResponse(S3Response response) {
+    requestEnd.complete(null);
+    endResponse(EarlyResponse.toLastContent(response));
   }
 
   /** Holds back inbound messages until {@code future} is done, then continues on the event loop. */
@@ -214,25 +250,32 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendError(Throwable failure) {
+    sendError(failure, this::sendResponse);
+  }
+
+  private void sendError(Throwable failure, Consumer<S3Response> sender) {
     S3Exception error = S3Errors.convert(failure);
     if (error.getCode() == S3Exception.Code.NO_RESPONSE) {
       channel.close();
     } else {
-      sendResponse(
+      sender.accept(
           S3Errors.describe(new XmlBuilder("Error"), error)
               .add("RequestId", requestId)
               .toResponse(error.getCode().getHttpStatus()));
     }
   }
 
-  private void sendResponse(S3Response response) {
-    requestEnd.complete(null);
-    response
+  private HttpHeaders addCommonHeaders(S3Response response) {
+    HttpUtil.setKeepAlive(response.headers, HttpVersion.HTTP_1_1, keepAlive);
+    return response
         .headers
         .set(HttpHeaderNames.DATE, DATES.get(clock.instant().getEpochSecond()))
-        .set(REQUEST_ID, requestId)
-        .set(HttpHeaderNames.CONTENT_LENGTH, response.range.length());
-    HttpUtil.setKeepAlive(response.headers, HttpVersion.HTTP_1_1, keepAlive);
+        .set(REQUEST_ID, requestId);
+  }
+
+  private void sendResponse(S3Response response) {
+    requestEnd.complete(null);
+    addCommonHeaders(response).set(HttpHeaderNames.CONTENT_LENGTH, response.range.length());
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
     if (response.source != null) {
       channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, response.headers));

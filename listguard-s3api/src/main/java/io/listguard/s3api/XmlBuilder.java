@@ -20,8 +20,9 @@ final class XmlBuilder {
 
   private static final Escaper ESCAPER = createEscaper();
 
-  private final StringBuilder text =
-      new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+  static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
+  private final StringBuilder text = new StringBuilder(DECLARATION);
   private final Deque<String> openElements = new ArrayDeque<>();
 
   XmlBuilder(String rootName) {

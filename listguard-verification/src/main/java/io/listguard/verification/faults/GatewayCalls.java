@@ -1,5 +1,7 @@
 package io.listguard.verification.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import io.listguard.objectstore.s3.XmlElement;
@@ -150,7 +152,9 @@ record GatewayCalls(S3HttpClient http, boolean retries) {
     } catch (IOException e) {
       return new Result.Unknown();
     }
-    if (response.statusCode() / 100 == 2) {
+    // A long copy has its error after the status 200.
+    if (response.statusCode() / 100 == 2
+        && !new String(response.body(), UTF_8).contains("<Error>")) {
       return new Result.Applied();
     }
     return switch (S3HttpClient.parseErrorCode(response)) {
