@@ -163,6 +163,11 @@ public final class GatewayClient {
     return sendRequest(GatewayRequest.newBuilder().setCheckStagingKey(key)).thenRun(() -> {});
   }
 
+  /** Keeps the lease of a key of {@link ListGuardClient#allocateStagingKeyAsync} for 24 hours. */
+  public CompletableFuture<Void> extendStagingKey(String key) {
+    return sendRequest(GatewayRequest.newBuilder().setExtendStagingKey(key)).thenRun(() -> {});
+  }
+
   /** Makes every later commit of a key of {@link ListGuardClient#allocateStagingKeyAsync} fail. */
   public CompletableFuture<Void> revokeStagingKey(String key) {
     CompletableFuture<Void> revoked =

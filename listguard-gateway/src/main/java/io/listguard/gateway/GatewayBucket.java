@@ -92,7 +92,7 @@ final class GatewayBucket implements S3Backend {
       String region,
       String owner) {
     this.client = client;
-    this.uploads = new StagedUploads(client, store, scheduler);
+    this.uploads = new StagedUploads(client, store);
     this.properties =
         new BucketProperties(
             region, owner, /* hasSnapshotListings= */ true, /* hasLongKeys= */ true);
@@ -119,7 +119,7 @@ final class GatewayBucket implements S3Backend {
     this.client = client;
     this.requestGuard = requestGuard;
     stalls = origin.stalls;
-    uploads = origin.uploads.withClient(client);
+    uploads = new StagedUploads(client, origin.uploads.store());
     properties = origin.properties;
     scheduler = origin.scheduler;
     budget = origin.budget;

@@ -10,7 +10,6 @@ import io.listguard.client.NotAppliedException;
 import io.listguard.client.OutcomeUnknownException;
 import io.listguard.client.StagedObject;
 import io.listguard.common.Futures;
-import io.listguard.common.Scheduler;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
@@ -22,64 +21,33 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.s3api.S3Backend;
 import io.listguard.s3api.S3Exception;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
  * A multipart upload is the store's own upload to a staging key, which the upload id names, so any
- * gateway can continue it.
+ * gateway can continue it. Its lease lasts 24 hours, and depends on no gateway.
  *
  * <p>Invariant: an upload is committed at most once, because the index refuses a second commit of
  * its staging key. A repeated completion succeeds only if the file has this completion's token.
  */
-final class StagedUploads {
-  private static final Duration MAX_UPLOAD_TIME = Duration.ofHours(24);
-
-  private final ListGuardClient client;
-  private final ObjectStore store;
-  private final Scheduler scheduler;
-
-  /**
-   * The uploads that began here, by staging key. Each lease is renewed until its future is done.
-   */
-  private final Map<String, CompletableFuture<Void>> uploadEnds;
-
-  StagedUploads(ListGuardClient client, ObjectStore store, Scheduler scheduler) {
-    this(client, store, scheduler, new ConcurrentHashMap<>());
-  }
-
-  private StagedUploads(
-      ListGuardClient client,
-      ObjectStore store,
-      Scheduler scheduler,
-      Map<String, CompletableFuture<Void>> uploadEnds) {
-    this.client = client;
-    this.store = store;
-    this.scheduler = scheduler;
-    this.uploadEnds = uploadEnds;
-  }
-
-  StagedUploads withClient(ListGuardClient userClient) {
-    return new StagedUploads(userClient, store, scheduler, uploadEnds);
-  }
-
+record StagedUploads(ListGuardClient client, ObjectStore store) {
+  /** The lease is extended last, so that of a failed or repeated request expires soon. */
   CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
-    CompletableFuture<Void> end = scheduler.sleep(MAX_UPLOAD_TIME);
+    var renewalEnd = new CompletableFuture<Void>();
     return client
-        .allocateStagingKeyAsync(end)
+        .allocateStagingKeyAsync(renewalEnd)
+        .thenCompose(stagingKey -> store.createUpload(stagingKey, metadata, null))
         .thenCompose(
-            stagingKey -> {
-              uploadEnds.put(stagingKey, end);
-              Futures.addCallback(end, unused -> stopRenewal(stagingKey), failure -> {});
-              return store.createUpload(stagingKey, metadata, null);
-            })
-        .thenApply(staged -> UploadId.of(staged, metadata).format(key));
+            staged ->
+                client
+                    .getGatewayClient()
+                    .extendStagingKey(staged.key())
+                    .thenApply(unused -> UploadId.of(staged, metadata).format(key)))
+        .whenComplete((upload, failure) -> renewalEnd.complete(null));
   }
 
   CompletableFuture<String> uploadPart(UploadId id, int partNumber, byte[] content) {
@@ -93,17 +61,9 @@ final class StagedUploads {
     return endLease(staged.key()).thenCompose(unused -> store.abortUpload(staged, null));
   }
 
-  /** Rules out a later commit, and ends the renewals of the gateway that began the upload. */
+  /** Rules out a later commit. */
   private CompletableFuture<Void> endLease(String stagingKey) {
-    stopRenewal(stagingKey);
     return client.getGatewayClient().revokeStagingKey(stagingKey);
-  }
-
-  private void stopRenewal(String stagingKey) {
-    CompletableFuture<Void> end = uploadEnds.remove(stagingKey);
-    if (end != null) {
-      end.complete(null);
-    }
   }
 
   CompletableFuture<String> completeUpload(

@@ -41,10 +41,11 @@ public record GatewayService(Index index, LeaseService leases) {
                   .checkEnd(request.getCheckPageEnd())
                   .thenAccept(response::setListedKeyRenamed);
           case RECORD_CHANGE -> GuardChecker.recordChange(index, request.getRecordChange());
-          case CHECK_STAGING_KEY ->
-              leases.checkUnboundKey(request.getCheckStagingKey(), principal, /* revoke= */ false);
+          case CHECK_STAGING_KEY -> leases.checkUnboundKey(request.getCheckStagingKey(), principal);
           case REVOKE_STAGING_KEY ->
-              leases.checkUnboundKey(request.getRevokeStagingKey(), principal, /* revoke= */ true);
+              leases.revokeUnboundKey(request.getRevokeStagingKey(), principal);
+          case EXTEND_STAGING_KEY ->
+              leases.extendUnboundKey(request.getExtendStagingKey(), principal);
           case BODY_NOT_SET ->
               throw new RequestException(ErrorCode.INVALID_ARGUMENT, "GatewayRequest has no body");
         };

@@ -38,6 +38,7 @@ import java.util.function.BiFunction;
  */
 public final class LeaseService {
   private static final int MAX_CACHED_LEASES = 100_000;
+  private static final Duration MAX_UPLOAD_TIME = Duration.ofHours(24);
 
   private record CachedLease(StoredRow row, Lease lease, long readTimestamp) {}
 
@@ -86,14 +87,17 @@ public final class LeaseService {
               return requireLease(transaction, leaseId, principal, timestamp, this::readLease)
                   .thenCompose(
                       found -> {
-                        found
-                            .row()
-                            .replace(
-                                transaction,
-                                found.lease().toBuilder().setExpiryTimestamp(expiry).build());
+                        extendLease(transaction, found, expiry);
                         return commitLease(transaction, leaseId);
                       });
             });
+  }
+
+  /** A late renewal must not shorten a lease that {@link #extendUnboundKey} has extended. */
+  private static void extendLease(Transaction transaction, CachedLease found, long expiry) {
+    Lease lease = found.lease();
+    long latest = Math.max(expiry, lease.getExpiryTimestamp());
+    found.row().replace(transaction, lease.toBuilder().setExpiryTimestamp(latest).build());
   }
 
   private long createLeaseId(long number) {
@@ -167,31 +171,43 @@ public final class LeaseService {
     StagingCommits.writeRow(transaction, objectKey, partition, List.of(partition));
   }
 
-  /**
-   * Fails with {@code LEASE_EXPIRED} if the lease of a staging key for any path is revoked. With
-   * {@code revoke}, it then revokes that lease, which has no other key.
-   */
-  public CompletableFuture<Void> checkUnboundKey(
-      String objectKey, String principal, boolean revoke) {
+  /** Fails with {@code LEASE_EXPIRED} if the lease of a staging key for any path is revoked. */
+  public CompletableFuture<Void> checkUnboundKey(String objectKey, String principal) {
+    return requireUnboundLease(index.beginTransaction(), objectKey, principal).thenRun(() -> {});
+  }
+
+  /** As {@link #checkUnboundKey}, and then revokes that lease, which has no other key. */
+  public CompletableFuture<Void> revokeUnboundKey(String objectKey, String principal) {
+    Transaction transaction = index.beginTransaction();
+    return requireUnboundLease(transaction, objectKey, principal)
+        .thenAccept(found -> revokeLease(transaction, found.row()))
+        .thenCompose(unused -> transaction.commit())
+        .thenRun(() -> {});
+  }
+
+  /** As {@link #checkUnboundKey}, and then makes that lease outlast a multipart upload. */
+  public CompletableFuture<Void> extendUnboundKey(String objectKey, String principal) {
+    Transaction transaction = index.beginTransaction();
+    return requireUnboundLease(transaction, objectKey, principal)
+        .thenAccept(
+            found ->
+                extendLease(transaction, found, found.readTimestamp() + MAX_UPLOAD_TIME.toNanos()))
+        .thenCompose(unused -> transaction.commit())
+        .thenRun(() -> {});
+  }
+
+  private CompletableFuture<CachedLease> requireUnboundLease(
+      Transaction transaction, String objectKey, String principal) {
     OptionalLong leaseId = stagingKeys.parseLeaseId(objectKey);
     if (leaseId.isEmpty() || !StagingKeySuffix.isForAnyPath(objectKey)) {
       throw new RequestException(ErrorCode.LEASE_EXPIRED, "This cluster has no such upload");
     }
-    Transaction transaction = index.beginTransaction();
     return index
         .takeTimestamp()
         .thenCompose(
             timestamp ->
                 requireLease(
-                    transaction, leaseId.getAsLong(), principal, timestamp, this::readLease))
-        .thenCompose(
-            found -> {
-              if (!revoke) {
-                return completedFuture(null);
-              }
-              revokeLease(transaction, found.row());
-              return transaction.commit().thenRun(() -> {});
-            });
+                    transaction, leaseId.getAsLong(), principal, timestamp, this::readLease));
   }
 
   private static RequestException createExpiryError(long leaseId) {
