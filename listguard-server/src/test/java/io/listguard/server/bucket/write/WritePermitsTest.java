@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.common.Futures;
 import io.listguard.common.SimulatedScheduler;
+import io.listguard.objectstore.RetryingObjectStore;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +75,19 @@ final class WritePermitsTest {
     startSenders(100);
 
     assertThat(measurePeak(Duration.ofMinutes(5))).isLessThanOrEqualTo(2 * INITIAL_COUNT);
+  }
+
+  @Test
+  void theRetryCounterOfAStoreCountsEachRepeatedAttempt() {
+    var bucket = new TestBucket(world, Duration.ofSeconds(1), Duration.ofSeconds(1), request -> {});
+    var attemptCount = new AtomicInteger();
+    bucket.setCallListener((method, arguments) -> attemptCount.incrementAndGet());
+    bucket.getControl().configure(Map.of(SimulatorSettings.THROTTLE_RATE.key(), "0.5"));
+    var store = new RetryingObjectStore(bucket.connect(world), world, Duration.ofMinutes(1));
+
+    world.await(Futures.runAll(Collections.nCopies(20, "a"), key -> store.deleteObject(key, null)));
+
+    assertThat(store.getRetryCount()).isPositive().isEqualTo(attemptCount.get() - 20);
   }
 
   private long getRetryCount() {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Commit;
 import io.listguard.server.index.proto.DeferredPrepare;
@@ -98,6 +99,24 @@ class DeferredPreparesTest {
   }
 
   @Test
+  void aLaterLeaderAppliesACompressedPrepare() {
+    int rowCount = 200;
+    var prepare = Prepare.newBuilder().setTimeoutMillis(60_000);
+    prepare.getTransactionIdBuilder().setStartTimestamp(index.getLatestTimestamp());
+    for (int number = 0; number < rowCount; number++) {
+      prepare.getUpdateBuilder().addRowsBuilder().setKey(getKey(number)).setValue(ByteString.EMPTY);
+    }
+    assertThat(PreparedRows.createValue(prepare.build()).getCompressedUpdate()).isNotEmpty();
+    send(PeerRequest.newBuilder().setPartition(PartitionRequest.newBuilder().setPrepare(prepare)));
+    assertThat(commit(Commit.newBuilder().setTransactionId(prepare.getTransactionId()))).isTrue();
+    assertThat(cluster.countRows(Table.PREPARED)).isOne();
+
+    startNewTerms();
+
+    assertThat(findRows(rowCount)).hasSize(rowCount);
+  }
+
+  @Test
   void replacedTermCannotRegister() {
     var registration = SequencerRequest.newBuilder().setRegisterTerm(prepare(0).getTerm());
     startNewTerms();
@@ -133,10 +152,13 @@ class DeferredPreparesTest {
   }
 
   private boolean commit(DeferredPrepare deferred) {
-    var commit =
+    return commit(
         Commit.newBuilder()
             .setTransactionId(deferred.getPrepare().getTransactionId())
-            .addDeferredPrepares(deferred);
+            .addDeferredPrepares(deferred));
+  }
+
+  private boolean commit(Commit.Builder commit) {
     return send(PeerRequest.newBuilder()
             .setSequencer(SequencerRequest.newBuilder().setCommit(commit)))
         .getOutcome()
