@@ -29,9 +29,10 @@ import java.util.stream.IntStream;
  * excludes flushes and compactions. run.sh describes the arguments.
  */
 public final class SlotCost {
-  private static final int DIRECTORY_COUNT = 200;
-  private static final int FILES_PER_DIRECTORY = 2000;
-  private static final int FILE_COUNT = DIRECTORY_COUNT * FILES_PER_DIRECTORY;
+  private static final int FILE_COUNT = 400_000;
+  private static final int FILES_PER_DIRECTORY =
+      Integer.parseInt(System.getenv().getOrDefault("FILES_PER_DIRECTORY", "2000"));
+  private static final int DIRECTORY_COUNT = FILE_COUNT / FILES_PER_DIRECTORY;
   private static final int LOOKUP_COUNT = 200_000;
   private static final int CONCURRENT_DIRECTORY_COUNT = 10;
   private static final int CALLS_PER_BATCH = 4;
@@ -127,7 +128,9 @@ public final class SlotCost {
         writeSlots(
             batch,
             id,
-            sorted.subList(start, start + 500).stream()
+            sorted.stream()
+                .skip(start)
+                .limit(500)
                 .map(
                     name ->
                         SlotUpdate.newBuilder()

@@ -3,6 +3,7 @@
 # Usage: run.sh CLASS_PATH BLOCK_SLOT_COUNT spark|random
 # CLASS_PATH has the server and its libraries. A BLOCK_SLOT_COUNT of 0 adapts the program to a
 # commit with one row for each slot, such as 591756b7. The last argument selects the file names.
+# FILES_PER_DIRECTORY, 2000 by default, must be a multiple of 4 that divides 40,000.
 set -euo pipefail
 
 source_file=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/SlotCost.java

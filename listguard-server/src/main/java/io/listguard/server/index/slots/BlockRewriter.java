@@ -47,7 +47,8 @@ public final class BlockRewriter {
       SlotBlock block =
           storedCount == 0
               ? SlotBlock.ABSENT
-              : SlotBlock.readBlock(rows, tombstones, directoryId, changes.get(start).name());
+              : SlotBlock.readBlock(
+                  rows, tombstones, directoryId, storedCount, changes.get(start).name());
       while (end < changes.size() && !block.endsBefore(changes.get(end).name())) {
         end++;
       }

@@ -38,12 +38,14 @@ final class ShardView {
   /** The blocks of one table. */
   private final class BlockCache {
     final boolean tombstones;
+    final long storedCount;
     final NavigableMap<byte[], CachedBlock> blocks =
         new ConcurrentSkipListMap<>(PackedSlot.NAME_ORDER);
     final AtomicInteger blockCount = new AtomicInteger();
     final AtomicInteger heapBytes = new AtomicInteger();
 
-    BlockCache(boolean tombstones) {
+    BlockCache(boolean tombstones, long storedCount) {
+      this.storedCount = storedCount;
       this.tombstones = tombstones;
     }
 
@@ -53,7 +55,7 @@ final class ShardView {
           && PackedSlot.NAME_ORDER.compare(cached.getValue().lowerBound(), name) <= 0) {
         return cached.getValue().block();
       }
-      SlotBlock block = SlotBlock.readBlock(rows, tombstones, directoryId, name);
+      SlotBlock block = SlotBlock.readBlock(rows, tombstones, directoryId, storedCount, name);
       SlotCursor first = block.openCursor();
       byte[] lowerBound =
           first.advance() && first.compareName(name) < 0 ? first.getPackedSlot().name() : name;
@@ -105,8 +107,14 @@ final class ShardView {
     this.rows = rows;
     this.directoryId = directoryId;
     blockPosition = header.getBlockPosition();
-    entryBlocks = header.getEntryBlockCount() == 0 ? null : new BlockCache(false);
-    tombstoneBlocks = header.getTombstoneBlockCount() == 0 ? null : new BlockCache(true);
+    entryBlocks =
+        header.getEntryBlockCount() == 0
+            ? null
+            : new BlockCache(/* tombstones= */ false, header.getEntryBlockCount());
+    tombstoneBlocks =
+        header.getTombstoneBlockCount() == 0
+            ? null
+            : new BlockCache(/* tombstones= */ true, header.getTombstoneBlockCount());
   }
 
   boolean hasBlocksOf(ShardHeader header) {

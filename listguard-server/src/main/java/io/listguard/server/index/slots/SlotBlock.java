@@ -55,8 +55,23 @@ public record SlotBlock(byte[] upperBound, byte[] encodedSlots) {
         row -> visitor.test(parseRow(row)));
   }
 
-  /** Returns the only block that can have {@code name}. */
-  static SlotBlock readBlock(RowReader rows, boolean tombstones, long directoryId, byte[] name) {
+  /**
+   * Returns the only block that can have {@code name}.
+   *
+   * @param blockCount of the shard in that table, at the call or earlier
+   */
+  static SlotBlock readBlock(
+      RowReader rows, boolean tombstones, long directoryId, long blockCount, byte[] name) {
+    // Bloom filters make a point read cheaper than a seek, and the last block has a known key.
+    ByteString last =
+        blockCount == 1 ? rows.get(getKey(tombstones, directoryId, NO_UPPER_BOUND)) : null;
+    if (last != null) {
+      var block = new SlotBlock(NO_UPPER_BOUND, last.toByteArray());
+      // The block may have split since it was counted.
+      if (block.startsAtOrBefore(name)) {
+        return block;
+      }
+    }
     SlotBlock[] found = {ABSENT};
     scanBlocks(
         rows,
@@ -72,6 +87,11 @@ public record SlotBlock(byte[] upperBound, byte[] encodedSlots) {
 
   boolean isStored() {
     return encodedSlots.length > 0;
+  }
+
+  boolean startsAtOrBefore(byte[] name) {
+    SlotCursor first = openCursor();
+    return first.advance() && first.compareName(name) <= 0;
   }
 
   boolean endsBefore(byte[] name) {

@@ -115,6 +115,23 @@ class SlotStorePropertiesTest {
   }
 
   @Test
+  void aReadWithTheHeaderOfASingleBlockFindsANameAfterItsSplit() {
+    config = new SlotStoreConfig(16, Duration.ZERO, 1 << 20);
+    leader = new SlotStore(rows, config);
+    runBatch(batch -> writeSlots(batch, List.of(createWrite(NAMES.get(0), createFile()))));
+    ShardHeader staleHeader = readHeader();
+    assertThat(staleHeader.getEntryBlockCount()).isOne();
+    runBatch(
+        batch ->
+            writeSlots(
+                batch,
+                NAMES.stream().skip(1).map(name -> createWrite(name, createFile())).toList()));
+    assertThat(readHeader().getEntryBlockCount()).isEqualTo(3);
+
+    assertThat(readSlot(new SlotStore(rows, config), staleHeader, 0).hasEntry()).isTrue();
+  }
+
+  @Test
   void aLostPendingWriteFailsTheReadInsteadOfShowingTheFile() {
     createFilesAndDeleteFirst();
     var corruption = new RowBatch();
