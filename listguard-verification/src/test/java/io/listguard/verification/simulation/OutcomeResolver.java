@@ -8,8 +8,10 @@ import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.protocol.wire.Target;
+import io.listguard.server.index.format.ResultBlocks;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.verification.history.Call;
@@ -86,10 +88,12 @@ final class OutcomeResolver {
 
   private void inspectBatch(RowBatch batch) {
     for (RowBatch.Write write : batch.getWrites()) {
-      if (write instanceof RowBatch.Put put
-          && Table.REQUEST.contains(put.key())
-          && !Rows.parse(Response.parser(), put.value()).hasFailure()) {
-        successNanosByKey.putIfAbsent(put.key(), world.nanoTime());
+      if (write instanceof RowBatch.Put put && Table.RESULT_BLOCK.contains(put.key())) {
+        for (Row result : ResultBlocks.decodeBlock(put.value())) {
+          if (!Rows.parse(Response.parser(), result.value()).hasFailure()) {
+            successNanosByKey.putIfAbsent(result.key(), world.nanoTime());
+          }
+        }
       }
     }
   }

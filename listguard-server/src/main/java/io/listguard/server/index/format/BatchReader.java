@@ -54,7 +54,8 @@ public final class BatchReader {
   }
 
   private void readTable(RowReader rows) {
-    if (sortedKeys.size() >= MIN_SCANNED_KEY_COUNT) {
+    // A scan does not see the results in ResultBlocks.
+    if (!Table.REQUEST.contains(sortedKeys.get(0)) && sortedKeys.size() >= MIN_SCANNED_KEY_COUNT) {
       ByteString endKey =
           sortedKeys.get(sortedKeys.size() - 1).concat(ByteString.copyFrom(new byte[1]));
       rows.scan(sortedKeys.get(0), endKey, this::visitRow);

@@ -39,8 +39,14 @@ public enum Table {
   FORMAT_3_HISTORY(21),
   /** (timestamp, directory id): shards to remove when the horizon passes. */
   DROPPED_SHARD(22),
-  /** Request id, which starts with a timestamp, to the logged Response. Expires at the horizon. */
+  /**
+   * Request id, which starts with a timestamp, to the logged Response, as read and written through
+   * {@link ResultBlocks}. Retry tokens and the ends of pages are plain rows. Expires at the
+   * horizon.
+   */
   REQUEST(23),
+  /** (time bucket of the request ids, block number) to the logged results of one batch. */
+  RESULT_BLOCK(89),
   /** (period, role, renamed key) to a timestamp. See {@link RenameRows}. */
   RENAMED_KEY(80),
   /** Partition 0: the next unallocated directory number. */

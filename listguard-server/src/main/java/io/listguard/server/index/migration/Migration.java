@@ -31,7 +31,8 @@ public final class Migration {
           new BlockMigration(11, Table.RETAINED_TOMBSTONE),
           new HistoryRowsStep(1, TableStep.DEFAULT_PAGE_ROW_COUNT),
           new SlotRowsStep(2, /* tombstones= */ false, TableStep.DEFAULT_PAGE_ROW_COUNT),
-          new SlotRowsStep(3, /* tombstones= */ true, TableStep.DEFAULT_PAGE_ROW_COUNT));
+          new SlotRowsStep(3, /* tombstones= */ true, TableStep.DEFAULT_PAGE_ROW_COUNT),
+          new ResultRowsStep(4, TableStep.DEFAULT_PAGE_ROW_COUNT));
 
   /** The marker of an unfinished step is this prefix and its cursor. The final marker is empty. */
   private static final ByteString CURSOR_PREFIX = ByteString.copyFrom(new byte[] {1});

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Converts an obsolete table page by page, and deletes it with the last page. */
+/** Converts the rows of one table page by page. */
 abstract class TableStep implements MigrationStep {
   static final int DEFAULT_PAGE_ROW_COUNT = 16_384;
   private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -26,6 +26,11 @@ abstract class TableStep implements MigrationStep {
   }
 
   abstract void convertRows(RowReader rows, List<Row> page, RowBatch writes);
+
+  /** Returns whether the table is deleted with its last page. */
+  boolean isTableObsolete() {
+    return true;
+  }
 
   /** Returns whether two adjacent rows must be in the same page. */
   boolean areInseparable(Row first, Row second) {
@@ -45,7 +50,7 @@ abstract class TableStep implements MigrationStep {
     var page = new Page();
     rows.scan(cursor.isEmpty() ? firstKey : cursor, endKey, page);
     convertRows(rows, page.rows, writes);
-    if (page.nextKey == null && !page.rows.isEmpty()) {
+    if (page.nextKey == null && !page.rows.isEmpty() && isTableObsolete()) {
       writes.deleteRange(firstKey, endKey);
     }
     return page.nextKey;

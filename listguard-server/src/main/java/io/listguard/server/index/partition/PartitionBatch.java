@@ -12,6 +12,7 @@ import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.format.BatchReader;
 import io.listguard.server.index.format.BufferedRows;
 import io.listguard.server.index.format.RenameRows;
+import io.listguard.server.index.format.ResultBlocks;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.SlotKey;
@@ -139,6 +140,7 @@ final class PartitionBatch {
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
     DirtyShards.expireHistory(rows, newHorizon);
     rows.deleteBelow(Table.REQUEST, newHorizon);
+    ResultBlocks.deleteExpired(rows, newHorizon);
     RenameRows.deleteExpired(rows, newHorizon);
     rows.scan(
         Table.DROPPED_SHARD.newKey().build(),

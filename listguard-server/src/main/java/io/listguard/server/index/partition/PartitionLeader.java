@@ -280,10 +280,9 @@ public final class PartitionLeader {
     List<RowQuery> list = queries.getQueriesList();
     if (list.size() < BatchReader.MIN_SCANNED_KEY_COUNT
         || !list.stream().allMatch(query -> query.getEndKey().isEmpty())) {
-      return leadership.getRows()::get;
+      return writer.getRows()::get;
     }
-    return BatchReader.readAll(leadership.getRows(), Lists.transform(list, RowQuery::getStartKey))
-        ::get;
+    return BatchReader.readAll(writer.getRows(), Lists.transform(list, RowQuery::getStartKey))::get;
   }
 
   private RowResult runRowQuery(

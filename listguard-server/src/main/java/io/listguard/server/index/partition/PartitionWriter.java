@@ -14,6 +14,7 @@ import io.listguard.server.index.common.Waiter;
 import io.listguard.server.index.coordinator.DirectorySplitter;
 import io.listguard.server.index.coordinator.TimestampSource;
 import io.listguard.server.index.format.PreparedRows;
+import io.listguard.server.index.format.ResultBlocks;
 import io.listguard.server.index.format.ShardKeys;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
@@ -33,6 +34,7 @@ import io.listguard.server.index.slots.SlotStore;
 import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -82,6 +84,7 @@ final class PartitionWriter {
 
   private final Pacer pacer;
   private final Executor executor;
+  private final ResultBlocks results;
   private final HeaderCache rows;
   private final SlotStore slots;
   private final DeferredPrepares deferredPrepares;
@@ -111,7 +114,8 @@ final class PartitionWriter {
       SlotStoreConfig slotConfig) {
     this.pacer = pacer;
     this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
-    this.rows = new HeaderCache(leadership.getRows());
+    this.results = new ResultBlocks(leadership.getRows());
+    this.rows = new HeaderCache(results);
     this.slots = new SlotStore(rows, slotConfig);
     this.deferredPrepares = new DeferredPrepares(rows, locks);
     this.leadership = leadership;
@@ -122,6 +126,11 @@ final class PartitionWriter {
     this.reservations = reservations;
     this.splitter = splitter;
     this.horizon = ShardRows.readHorizon(leadership.getRows());
+  }
+
+  /** Returns the applied rows, the logged results included. */
+  RowReader getRows() {
+    return results;
   }
 
   SlotStore getSlots() {
@@ -378,11 +387,13 @@ final class PartitionWriter {
               evaluation
                   .findSplitCandidates(splitter.getThreshold())
                   .forEach(splitter::requestSplit);
+              results.evictExpired(horizon);
               RowBatch writes = evaluation.finish();
               deferredPrepares.drainTo(writes);
               return writes.getWrites().isEmpty()
                   ? DONE
-                  : rows.appendBatch(writes, leadership::append).thenRun(evaluation::publish);
+                  : rows.appendBatch(results.packResults(writes), leadership::append)
+                      .thenRun(evaluation::publish);
             }),
         unused -> {
           finishBatch(batch);

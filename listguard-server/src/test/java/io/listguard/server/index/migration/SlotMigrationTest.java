@@ -7,6 +7,7 @@ import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.server.index.common.Periodic;
+import io.listguard.server.index.format.ResultBlocks;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.ShardHeader;
@@ -41,11 +42,19 @@ class SlotMigrationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7, 40})
-  void slotsAndHistorySurviveCrashesInMidMigration(int pageRowCount) {
+  void slotsHistoryAndResultsSurviveCrashesInMidMigration(int pageRowCount) {
     var world = new SimulatedScheduler(pageRowCount);
     for (int slotCount : SHARD_SIZES) {
       addShard(/* directoryId= */ 1000 + slotCount, slotCount, world.getRandom());
     }
+    List<ByteString> resultKeys = new ArrayList<>();
+    for (long number = 0; number < 50; number++) {
+      long timestamp = FIRST_TIMESTAMP + number / 8 * TIMESTAMP_STEP;
+      resultKeys.add(Table.REQUEST.newKey().add(timestamp).add(number).add(-number).build());
+    }
+    resultKeys.forEach(key -> oldRows.put(key, key));
+    ByteString tokenKey = Table.REQUEST.newKey().add(FIRST_TIMESTAMP).add(1).build();
+    oldRows.put(tokenKey, tokenKey);
     var group = new SimulatedGroup(world, 1, () -> Duration.ofMillis(1));
     MemoryRows rows = group.getCommittedRows();
     rows.apply(oldRows);
@@ -54,7 +63,8 @@ class SlotMigrationTest {
             List.of(
                 new HistoryRowsStep(1, pageRowCount),
                 new SlotRowsStep(2, /* tombstones= */ false, pageRowCount),
-                new SlotRowsStep(3, /* tombstones= */ true, pageRowCount)));
+                new SlotRowsStep(3, /* tombstones= */ true, pageRowCount),
+                new ResultRowsStep(4, pageRowCount)));
 
     int crashCount = 0;
     for (; !migration.isComplete(0, rows); crashCount++) {
@@ -73,6 +83,9 @@ class SlotMigrationTest {
           assertThat(readHistory(rows, directoryId))
               .containsExactlyInAnyOrderElementsOf(expectedHistory.get(directoryId));
         });
+    assertThat(resultKeys).map(new ResultBlocks(rows)::get).isEqualTo(resultKeys);
+    assertThat(rows.get(tokenKey)).isEqualTo(tokenKey);
+    assertThat(rows.countRows(Table.REQUEST)).isOne();
     assertThat(List.of(Table.FORMAT_3_ENTRY, Table.FORMAT_3_TOMBSTONE, Table.FORMAT_3_HISTORY))
         .allMatch(table -> rows.countRows(table) == 0);
   }
