@@ -105,10 +105,10 @@ public class NightlyCommand extends ScenarioCommand {
   private boolean noPreloadWait;
 
   @Option(
-      names = "--no-large-queries",
+      names = "--max-query-size",
       description =
-          "Omit the queries of 10,000 directories from --profile partitions, on a small machine.")
-  private boolean noLargeQueries;
+          "Omits larger queries from --profile partitions, whose sizes are 100, 1000 and 10000 directories.")
+  private int maxQuerySize = 10_000;
 
   @Option(names = "--no-client-cache", description = "Turn the readers' listing caches off.")
   private boolean noClientCache;
@@ -246,6 +246,9 @@ public class NightlyCommand extends ScenarioCommand {
           "--imported-files times --load-factor must be from 0 to %d, not %d"
               .formatted(ImportedTables.MAX_FILE_COUNT, getImportedFileCount()));
     }
+    if (maxQuerySize < 100) {
+      return Optional.of("--max-query-size must be at least 100, not " + maxQuerySize);
+    }
     if (getPreloadedFileCount() > Integer.MAX_VALUE) {
       return Optional.of(
           "--files times --load-factor must be at most %d, not %d"
@@ -286,7 +289,7 @@ public class NightlyCommand extends ScenarioCommand {
                 importedTables,
                 (int) getPreloadedFileCount(),
                 changingDirectoryCount,
-                !noLargeQueries)
+                maxQuerySize)
             : new NightlyWorkload(
                 context,
                 writers,

@@ -34,15 +34,15 @@ final class PartitionQueries {
   private final PartitionedTables tables;
   private final PartitionJobs jobs;
   private final Latencies latencies;
-  private final boolean largeQueries;
+  private final int maxQuerySize;
 
   PartitionQueries(
       ScenarioContext context,
       PartitionedTables tables,
       PartitionJobs jobs,
       Latencies latencies,
-      boolean largeQueries) {
-    this.largeQueries = largeQueries;
+      int maxQuerySize) {
+    this.maxQuerySize = maxQuerySize;
     this.context = context;
     this.tables = tables;
     this.jobs = jobs;
@@ -54,11 +54,14 @@ final class PartitionQueries {
    */
   MeasuredWorkload.Arrivals createArrivals(double directoryRate, ClientPool readers) {
     double dayRate = directoryRate / 3 / DIRECTORIES_PER_DAY;
-    double smallRate = directoryRate / 3 / getMeanDirectoryCount(tables.smallRegions);
+    double smallRate =
+        maxQuerySize >= 1000 ? directoryRate / 3 / getMeanDirectoryCount(tables.smallRegions) : 0;
     double rate =
         dayRate
             + smallRate
-            + (largeQueries ? directoryRate / 3 / getMeanDirectoryCount(tables.largeRegions) : 0);
+            + (maxQuerySize >= 10_000
+                ? directoryRate / 3 / getMeanDirectoryCount(tables.largeRegions)
+                : 0);
     return new MeasuredWorkload.Arrivals(
         "query",
         rate,

@@ -50,7 +50,7 @@ final class PartitionWorkload implements JobWorkload {
       ImportedTables importedTables,
       int preloadedFileCount,
       int changingDirectoryCount,
-      boolean largeQueries) {
+      int maxQuerySize) {
     this.context = context;
     this.writers = writers;
     this.readers = readers;
@@ -61,7 +61,7 @@ final class PartitionWorkload implements JobWorkload {
         new PartitionedTables(
             1, Ints.constrainToRange(preloadedFileCount / PRELOADED_FILES_PER_TABLE, 1, 9999));
     jobs = new PartitionJobs(context, writers, tables, latencies);
-    queries = new PartitionQueries(context, tables, jobs, latencies, largeQueries);
+    queries = new PartitionQueries(context, tables, jobs, latencies, maxQuerySize);
     changingDirectories =
         IntStream.range(0, changingDirectoryCount * NightlyWorkload.SIZE_CLASS_COUNT)
             .mapToObj(

@@ -119,10 +119,9 @@ class ScaleScenariosIT {
   @Test
   void shortProductionRunNamesItsUnmetConditions() {
     String arguments =
-        "nightly --profile=production --max-lag=1s --files=50 --imported-files=1"
-            + " --sizes=2,4,6,8,10 --writers=6 --readers=2 --listing-rate=25 --create-rate=10"
-            + " --delete-rate=5 --open-rate=10 --merged-listing-rate=1 --warm-up=0s --duration=3s"
-            + " --load-factor=2"
+        "nightly --profile=production --max-lag=1s --files=100 --imported-files=1"
+            + " --sizes=2,4,6,8,10 --writers=6 --readers=2 --listing-rate=50 --create-rate=20"
+            + " --delete-rate=10 --open-rate=20 --merged-listing-rate=2 --warm-up=0s --duration=3s"
             + " --peer-delay=2ms --set=cluster.partitions=2 --no-preload-wait";
     runCommand(new BenchCommand(), arguments.split(" "))
         .assertPassed(
@@ -130,7 +129,6 @@ class ScaleScenariosIT {
             "cold_listing_10_p99_ms",
             "peer_messages_per_second",
             "proxy_cpu_cores",
-            "load_factor 2.000",
             "row_writes_per_file",
             "log_bytes_per_file",
             "allocated_bytes_per_file",
@@ -149,9 +147,11 @@ class ScaleScenariosIT {
     String arguments =
         "nightly --profile=partitions --load-factor=0.02 --max-lag=2s --files=150000 --imported-files=0"
             + " --writers=20 --readers=4 --warm-up=0s --duration=10s --set=cluster.partitions=2"
-            + " --no-large-queries --await-converged";
+            + " --max-query-size=100 --await-converged";
     runCommand(new BenchCommand(), arguments.split(" "))
         .assertPassed(
+            "load_factor 0.020",
+            "preloaded_file_count 3200",
             "direct_reader_wrong_query_count 1",
             "authoritative_commit_p99_ms",
             "delete_call_p99_ms",
