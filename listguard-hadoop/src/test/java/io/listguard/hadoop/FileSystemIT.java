@@ -170,8 +170,12 @@ class FileSystemIT {
 
   private static String describeGlob(FileSystem fileSystem, Path pattern) {
     try {
-      return Arrays.toString(fileSystem.globStatus(pattern))
-          + Arrays.toString(fileSystem.globStatus(pattern, path -> !path.getName().equals("b")));
+      String statuses =
+          Arrays.toString(fileSystem.globStatus(pattern))
+              + Arrays.toString(
+                  fileSystem.globStatus(pattern, path -> !path.getName().equals("b")));
+      // A directory has the time of the call.
+      return statuses.replaceAll("(isDirectory=true); modification_time=\\d+", "$1");
     } catch (IOException | IllegalArgumentException e) {
       return e.getClass().getName();
     }
