@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The tree has two pages, and the first ends with the last file of {@code /t/a}. */
+/** The tree has three pages, and the second ends with the last file of {@code /t/a}. */
 class TreePageCacheTest {
   private static final int PAGE_SIZE = 1000;
 
@@ -46,7 +46,7 @@ class TreePageCacheTest {
             ListingFixture.commitWrites(
                 node,
                 transaction -> {
-                  for (int i = 1; i < PAGE_SIZE; i++) {
+                  for (int i = 1; i < 2 * PAGE_SIZE; i++) {
                     var slot = new SlotKey(directoryId, "file-" + (1000 + i));
                     if (objectKey.equals("staged")) {
                       transaction.putEntry(slot, entry);
@@ -79,7 +79,7 @@ class TreePageCacheTest {
   @Test
   void unchangedTreeIsNotScannedAgain() {
     List<String> keys = listKeys();
-    assertThat(keys).hasSize(PAGE_SIZE + 3);
+    assertThat(keys).hasSize(2 * PAGE_SIZE + 3);
     long scanCount = fixture.cluster.getShardScanCount();
     fixture.createDirectory("/other");
     writeFiles("natural");
@@ -92,7 +92,7 @@ class TreePageCacheTest {
   void deleteInADeepDirectoryOfALaterPageIsSeen() {
     assertThat(listKeys()).contains("b/c/file");
     fixture.deletePath("/t/b/c/file");
-    assertThat(listKeys()).hasSize(PAGE_SIZE + 2).doesNotContain("b/c/file");
+    assertThat(listKeys()).hasSize(2 * PAGE_SIZE + 2).doesNotContain("b/c/file");
   }
 
   @Test
