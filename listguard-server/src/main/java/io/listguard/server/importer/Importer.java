@@ -22,6 +22,7 @@ import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
@@ -326,23 +327,30 @@ public record Importer(
                 scanned.map(current -> endImport(current, view)).orElse(completedFuture(null)));
   }
 
-  /** An import that cannot start now is dropped, and the directory's next use requests it again. */
+  /**
+   * An import that cannot start now is dropped, and a later use requests it again. So is one whose
+   * first batch keeps conflicting with clients, because each attempt locks their names.
+   */
   private CompletableFuture<Void> runFirstUseImport(
       StoredRow row, ImportTask task, DirectoryView view) {
-    return canImportOnFirstUse(task, view)
-        .thenCompose(
-            ready ->
-                ready
-                    ? scanner.continueScan(
-                        row,
-                        task.getPrefix(),
-                        /* merged= */ true,
-                        StoreRecords.NO_CUTOFF,
-                        transaction -> {
-                          view.requireUnmoved(transaction);
-                          ModeTable.requireUnchanged(transaction, view.timestamp());
-                        })
-                    : completedFuture(Optional.of(row)))
+    CompletableFuture<Optional<StoredRow>> scan =
+        canImportOnFirstUse(task, view)
+            .thenCompose(
+                ready ->
+                    ready
+                        ? scanner.continueScan(
+                            row,
+                            task.getPrefix(),
+                            /* merged= */ true,
+                            StoreRecords.NO_CUTOFF,
+                            transaction -> {
+                              view.requireUnmoved(transaction);
+                              ModeTable.requireUnchanged(transaction, view.timestamp());
+                            })
+                        : completedFuture(Optional.of(row)));
+    // A scan that has advanced has replaced the row, which then stays.
+    return Futures.recover(
+            scan, ConflictException.class, conflict -> completedFuture(Optional.of(row)))
         .thenCompose(scanned -> scanned.map(this::deleteTask).orElse(completedFuture(null)));
   }
 
