@@ -261,14 +261,14 @@ public final class ClusterInspector implements AutoCloseable {
     String prefix = NamespacePath.parse(directory).toPrefix();
     Predicate<String> isExcluded =
         key -> excludedPaths.stream().anyMatch(path -> ("/" + key).startsWith(path + "/"));
+    List<ObjectSummary> objects = listObjects(prefix);
     Iterable<ListingEntry> entries =
         Iterables.filter(
-            client.list(directory, ListOptions.RECURSIVE.withEtags()),
+            StagedEntries.listTree(client, prefix, objects),
             entry -> !isExcluded.test(prefix + entry.toKey()));
     Set<String> allowedMarkers = new HashSet<>();
     entries.forEach(entry -> allowedMarkers.add(prefix + BucketChecker.getParentKey(entry)));
     allowedMarkers.retainAll(directlyWrittenKeys);
-    List<ObjectSummary> objects = listObjects(prefix);
     objects.removeIf(
         object -> allowedMarkers.contains(object.key()) || isExcluded.test(object.key()));
     return BucketChecker.checkObjects(prefix, entries, objects);
