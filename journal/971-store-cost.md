@@ -16,6 +16,8 @@ The aim was half the CPU time per request for each. **It was missed:** the simul
 
 The driver keeps only 25,000 objects alive, so RocksDB never compacted in it. The third row is about ten small changes, which were not measured one by one.
 
+In `production` at N = 1 and 5 s of lag, on 32 idle cores, the simulator went from 2.9 to 1.9 cores and the generator from 3.2 to 3.0 (fc694e54 against b7be65d5, which also differ in the index).
+
 ## Storage
 
 RocksDB was over a third of the profile: reads 15%, the one writing thread 11%, iterators 5% and flushes 4%. Every write, and later every cleanup, reads its key first.
