@@ -1,6 +1,7 @@
 package io.listguard.hadoop;
 
 import io.listguard.hadoop.spark.AtomicCommitProtocol;
+import io.listguard.hadoop.spark.PublishedQuery;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -65,20 +66,11 @@ public final class DefaultCommitterJobs {
     }
   }
 
-  /** Cannot reach the index once a job has deleted its staging directory. */
+  /** Cannot reach the index once a job has been published. */
   public static final class OutageAfterCommitFileSystem extends ListGuardFileSystem {
-    private static volatile boolean outageStarted;
-
-    @Override
-    public boolean delete(Path path, boolean recursive) throws IOException {
-      boolean deleted = super.delete(path, recursive);
-      outageStarted = path.getName().startsWith("_temporary-");
-      return deleted;
-    }
-
     @Override
     public String toClientPath(Path path) {
-      if (outageStarted) {
+      if (PublishedQuery.isRunning()) {
         getClient().close();
       }
       return super.toClientPath(path);
