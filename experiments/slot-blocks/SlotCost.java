@@ -146,7 +146,8 @@ public final class SlotCost {
   }
 
   private void writeBack() {
-    IntStream.range(0, CONCURRENT_DIRECTORY_COUNT)
+    // A batch writes back at least 4,000 pending writes.
+    IntStream.rangeClosed(0, CONCURRENT_DIRECTORY_COUNT * FILES_PER_DIRECTORY / 4000)
         .forEach(
             unused -> {
               PartitionBatch batch = beginBatch();

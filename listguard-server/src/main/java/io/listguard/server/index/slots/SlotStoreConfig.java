@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param cacheBytes the heap that one {@link SlotStore} may use
  */
 public record SlotStoreConfig(int maxBlockSlotCount, Duration writeBackDelay, long cacheBytes) {
-  /** journal/920-slot-blocks.md compares other sizes. */
+  /** journal/920-slot-blocks.md compares it with 32. */
   public static final int DEFAULT_BLOCK_SLOT_COUNT = 64;
 
   /** A node has a store for each partition that it leads, and one for each of its replicas. */
