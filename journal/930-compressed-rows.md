@@ -35,7 +35,7 @@ The baseline is 591756b7, where it gives 3,431 bytes against the real log's 3,74
 | all tables | 3,431 | 1,580 | | |
 
 The columns for jobs of 10 files are of a run that also had the blocks of journal 931, which change none of these tables.
-About 140 of the remaining 156 bytes of natural releases are the put and the delete of one row for each single-file delete. They go only when a write-back emits the releases of many calls as one row.
+About 140 of the remaining 156 bytes of natural releases are the put and the delete of one row for each single-file delete. Compression cannot help those. The leader has since begun to merge the releases of one batch, which leaves 41 bytes.
 
 No test had a leader recover a prepare of 1 KiB or more: with the frame ignored, the transaction layer's property tests still passed. `DeferredPreparesTest` now has one.
 

@@ -22,6 +22,5 @@ The names of prune tasks are now a frame too, which took `SLOT_TASK` from 29.5 t
 
 | cost per file in the nightly mix | cause | remedy |
 | --- | --- | --- |
-| 1.0 row writes, 140 B | Each single-file delete puts a release row, and its claim deletes it. | One release row from each write-back |
 | 2.0 row writes, 139 B | The ownership row of each staging key | Ownership by the slot. Blocks do not help: the keys are random, and each create writes alone. |
 | 2.8 `PREPARED` writes and 600 B in jobs of 10 files | Each directory takes its own two-phase commits. | Reconcile sibling directories together. |
