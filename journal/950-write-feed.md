@@ -58,7 +58,8 @@ The prototype passed 300 seeds without its rule for a new sequencer. An idle nod
 | callers share only a later request | `TimestampSourceTest`, but none of 150 seeds, since callers now rarely wait behind a running round |
 
 `verify faults` with four workers on 4 cores found no violation: on three nodes in 49,359 operations under 19 faults, with a restore, before slots were in blocks,
-and on five nodes in 23,663 under 8 faults, after that. Neither had zones, so the relay has run only in unit tests and in the measurement above.
+and on five nodes in 23,663 under 8 faults, after that. Neither has zones. `verify membership` has, and so uses the relay while there are more than three nodes: no violation in 64,547 operations.
+The simulation, which has no relay, passed seeds 450 to 2,449 at 002a4eda, with 10,582 faults.
 
 **A rule that turned out redundant:** a shard's state is not used below the timestamp at which it was read. No seed and no test notices its removal, because a lookup also
 compares the header's last change with its own timestamp. It stays for the expired header of a dropped directory, and is not in the list.
