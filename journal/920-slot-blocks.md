@@ -77,6 +77,18 @@ With that point read, and 10,000 directories of 40 files:
 So the leader's thread takes 6.6 µs more for such a file's life, and each replica has 5.1 fewer rows to apply and compact. Part of the loss may be the search for the oldest `DIRTY_SHARD` row, which passes the delete markers
 of the earlier ones: with ten searches for every 400 files instead of one, the creates of a warm-up round took 59 µs on a shared core. A leader searches once a second. It could keep a lower bound in memory instead.
 
+## The whole system
+
+`bench nightly --profile production` with 5 s of lag on 32 idle cores, three alternating runs of b7be65d5 and addbd9e7. The latter adds slot blocks, and a change to the waits of merged directories.
+
+| | before | after |
+| --- | --- | --- |
+| row writes per file | 11.0 | 6.2 |
+| log bytes per file | 1,651 | 1,147 |
+| index cores | 9.9, 9.6, 8.9 | 10.1, 8.8, 10.1 |
+
+**There was no measurable gain in CPU.** The prediction was 220 µs per file, or 1.1 cores. The client loops take 3.5 cores, and the workers 1.4.
+
 ## Checks
 
 | removed rule (`experiments/rule-removal/slots.txt`) | noticed by |
