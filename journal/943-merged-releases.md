@@ -15,5 +15,5 @@ directory's purge already writes. So no reader changed, and nothing is migrated.
 The gain follows the number of a directory's deletes in one batch, about ten here, and is nothing on a quiet node. A directory from the store keeps a row per file, because a delete there may look its release up by key.
 A rejected operation must release nothing: without that (rule `merged-release-accepted`), `LeaderPlanningTest` fails.
 
-**Not built.** Logged results and staging ownership still have a row per call. The first can be answered from the history once a header records its last prune. The second needs a staging key with a 128-bit hash of the name,
-and a row whenever a staged entry leaves its slot. `LeaderPlanner` is where both would be left out.
+**Not built.** Staging ownership still takes two row writes per file. Deriving it from the slot needs a staging key with a 128-bit hash of the name,
+and a row whenever a staged entry leaves its slot. `LeaderPlanner.createFile` is where the row would be left out.
