@@ -156,6 +156,61 @@ Each entry records one decision or bug, with the options that were tried and the
 - [210](210-fault-run-with-direct-writers.md) Direct writers, the gateway, the committer and a restore in the fault run
 - [240](240-promise-check-with-direct-writers.md) An independent promise check with direct writers
 
+## Ten times the load
+
+### Measurements and benchmarks
+
+- [900](900-where-the-time-goes.md) Where the time goes at 591756b7
+- [901](901-scaling-of-the-file-rate.md) How the file rate grows with the node count
+- [910](910-parallel-ci.md) CI runs the tests from one queue, on pinned cores
+- [970](970-load-factor.md) A load factor, and costs per file
+- [971](971-store-cost.md) The CPU time of the simulator and the generator
+- [972](972-partitions-profile.md) The partitions profile and the directories benchmark
+- [993](993-where-the-time-goes.md) Where the time goes after blocks and the write feed
+
+### Blocks and the write path
+
+- [920](920-slot-blocks.md) Slots in blocks, with the history as their redo log
+- [921](921-migration-through-the-log.md) The migration runs through the log
+- [922](922-result-blocks.md) The results of a batch share a row
+- [930](930-compressed-rows.md) Compressed claims, releases and prepares
+- [931](931-packed-rows.md) Ownership rows and retained tombstones in blocks
+- [932](932-write-permits.md) The bound on copies and deletes
+- [933](933-reconciler-profile.md) The reconciler's CPU time after packing
+- [940](940-leaders-plan-single-file-operations.md) The leader plans creates and deletes of single files
+- [941](941-batched-staging-deletes.md) Batched staging deletes, paid for by the restore
+- [942](942-forwarding-per-tick.md) One packet per peer and tick, and one audit sync
+- [943](943-merged-releases.md) One release row for the deletes of a batch
+
+### Reads
+
+- [950](950-write-feed.md) The write feed replaces the read index
+- [951](951-cost-of-a-read.md) What a read costs, and lookups from memory
+- [952](952-tree-pages.md) Cached pages of recursive listings
+
+### Existing directories
+
+- [960](960-new-directories-do-not-wait.md) A new directory does not wait
+- [961](961-directory-modes.md) Directory modes, `adopt` and `release`
+- [962](962-waits-in-shared-directories.md) Waiting once in shared directories
+
+### Faults of ordinary use
+
+- [820](820-page-ends-of-each-caller.md) Page ends belong to one token, and a complete page has one too
+- [821](821-marker-beside-a-removal.md) A listing beside a directory's removal omitted its producer's marker
+- [822](822-parents-in-the-same-transaction.md) A gateway creates a key's missing parents in the key's transaction
+- [823](823-long-requests-stay-active.md) A long gateway request gets its status early
+- [824](824-upload-outlives-its-gateway.md) A multipart upload outlives its gateway
+- [825](825-staged-entries-in-the-convergence-check.md) The convergence check did not see what an abandoned job had staged
+- [980](980-conditions-survive-ambiguous-answers.md) One transient 400 turned conditions off
+- [981](981-memory-budget.md) Concurrent appends exhausted the heap
+- [982](982-expired-objects.md) An expired object stayed listed
+- [983](983-directory-times.md) Existing directories were dated 1970
+- [984](984-descriptors-names-and-leaks.md) Descriptors, name lookups and other ways in which the environment stopped a cluster
+- [990](990-credentials-in-client-files.md) The generated core-site.xml made every job an admin
+- [991](991-staged-files-in-listings.md) Staged files were listed in their table
+- [992](992-overwrites-are-staged-or-refused.md) An overwrite is staged or refused, and has no backup
+
 ## Bugs
 
 Each entry names the bug's ID. [README.md](../README.md#known-issues) lists those that are open.
