@@ -1,8 +1,7 @@
 package io.listguard.cli;
 
-import io.listguard.client.DirectoryTimes;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.listguard.client.DirectoryTimes;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;

@@ -1,10 +1,9 @@
 package io.listguard.cli;
 
-import io.listguard.client.DirectoryTimes;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.listguard.client.DirectoryTimes;
 import io.listguard.client.FileInfo;
 import io.listguard.client.ListGuardClient;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.listguard.client;
 
-import io.listguard.protocol.NamespacePath;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
@@ -11,6 +9,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.ObjectSummary;
+import io.listguard.protocol.NamespacePath;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

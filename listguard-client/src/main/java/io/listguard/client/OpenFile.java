@@ -1,7 +1,5 @@
 package io.listguard.client;
 
-import io.listguard.protocol.wire.FallbackObject;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
@@ -15,6 +13,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.FallbackObject;
 import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.FileEntry;
 import java.io.InputStream;

@@ -1,8 +1,5 @@
 package io.listguard.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.listguard.protocol.wire.Failure;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,7 @@ import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Response;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,6 +27,7 @@ import net.jqwik.api.constraints.Size;
 import net.jqwik.api.statistics.Statistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 

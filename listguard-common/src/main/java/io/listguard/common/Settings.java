@@ -1,8 +1,5 @@
 package io.listguard.common;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.base.Strings;
@@ -21,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package io.listguard.hadoop;
 
-import io.listguard.client.DirectoryTimes;
-
 import com.google.common.collect.Iterators;
+import io.listguard.client.DirectoryTimes;
 import io.listguard.client.FileInfo;
 import io.listguard.client.listing.Listing;
 import io.listguard.protocol.listing.ListingBlock;

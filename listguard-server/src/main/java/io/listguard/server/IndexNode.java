@@ -1,7 +1,5 @@
 package io.listguard.server;
 
-import io.listguard.server.admin.CertificateExpiry;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Sets;
@@ -28,6 +26,7 @@ import io.listguard.protocol.wire.Request;
 import io.listguard.server.admin.AccessControl;
 import io.listguard.server.admin.AdminService;
 import io.listguard.server.admin.AuditLog;
+import io.listguard.server.admin.CertificateExpiry;
 import io.listguard.server.admin.HotDirectories;
 import io.listguard.server.admin.HttpEndpoint;
 import io.listguard.server.admin.NodeMonitor;

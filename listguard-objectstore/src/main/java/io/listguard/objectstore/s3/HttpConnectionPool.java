@@ -1,9 +1,8 @@
 package io.listguard.objectstore.s3;
 
-import io.listguard.protocol.rpc.HostConnector;
-
 import io.listguard.common.Units;
 import io.listguard.protocol.rpc.EventLoops;
+import io.listguard.protocol.rpc.HostConnector;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;

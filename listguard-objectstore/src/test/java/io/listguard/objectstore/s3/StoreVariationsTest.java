@@ -1,8 +1,5 @@
 package io.listguard.objectstore.s3;
 
-import io.listguard.objectstore.WriteMode;
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,10 +11,12 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.objectstore.UploadPage;
+import io.listguard.objectstore.WriteMode;
 import io.listguard.objectstore.s3.MockServer.Reply;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;

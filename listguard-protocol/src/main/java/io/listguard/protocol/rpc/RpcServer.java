@@ -1,7 +1,6 @@
 package io.listguard.protocol.rpc;
 
 import com.google.common.math.IntMath;
-
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;

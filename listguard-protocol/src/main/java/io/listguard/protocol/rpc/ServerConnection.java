@@ -1,10 +1,9 @@
 package io.listguard.protocol.rpc;
 
-import io.listguard.protocol.wire.Failure;
-
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.Failure;
 import io.listguard.protocol.wire.Handshake;
 import io.listguard.protocol.wire.HandshakeReply;
 import io.listguard.protocol.wire.Principal;

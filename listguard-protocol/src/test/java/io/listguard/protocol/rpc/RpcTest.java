@@ -1,13 +1,11 @@
 package io.listguard.protocol.rpc;
 
-import com.google.common.io.Closer;
-import java.net.Socket;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.StringValue;
 import io.listguard.common.Futures;
@@ -17,6 +15,7 @@ import io.listguard.protocol.wire.Principal;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;

@@ -1,9 +1,5 @@
 package io.listguard.server.admin;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
-
 import com.google.common.net.HostAndPort;
 import io.listguard.common.ValueType;
 import io.listguard.protocol.rpc.RpcServer;
@@ -22,7 +18,10 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** Describes this node, as a status message and as metrics. It reads only local memory. */

@@ -1,7 +1,5 @@
 package io.listguard.server.importer;
 
-import io.listguard.protocol.wire.OverlayResponse;
-
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -15,6 +13,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FallbackObject;
 import io.listguard.protocol.wire.FallbackRequest;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.OverlayResponse;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.proto.ImportTask;

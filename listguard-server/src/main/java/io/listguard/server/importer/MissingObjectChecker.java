@@ -1,12 +1,10 @@
 package io.listguard.server.importer;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Strings;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows up on a read that found no object at a file's own key, as after a lifecycle rule has

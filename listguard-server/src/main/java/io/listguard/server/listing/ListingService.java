@@ -1,7 +1,5 @@
 package io.listguard.server.listing;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import com.google.common.cache.Cache;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -14,6 +12,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;

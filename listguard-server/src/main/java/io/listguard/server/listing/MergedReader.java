@@ -1,7 +1,5 @@
 package io.listguard.server.listing;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.listguard.common.Futures;
@@ -11,6 +9,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.DirectoryReader;
 import io.listguard.server.index.coordinator.Index;

@@ -1,11 +1,10 @@
 package io.listguard.server.listing;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import com.google.common.cache.Cache;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.coordinator.DirectoryReader;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;

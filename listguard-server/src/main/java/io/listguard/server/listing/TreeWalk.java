@@ -1,5 +1,7 @@
 package io.listguard.server.listing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
@@ -24,31 +26,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
-import io.listguard.common.Futures;
-import io.listguard.common.Scheduler;
-import io.listguard.protocol.NamespacePath;
-import io.listguard.protocol.RequestException;
-import io.listguard.protocol.listing.BlockEntry;
-import io.listguard.protocol.listing.ListingBlock;
-import io.listguard.protocol.wire.Entry;
-import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.namespace.IndexedDirectory;
-import io.listguard.server.namespace.Location;
-import io.listguard.server.namespace.NamespaceErrors;
-import io.listguard.server.namespace.Position;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package io.listguard.server.namespace;
 
+import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.KeyStay;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.listguard.protocol.wire.Entry;
-import io.listguard.protocol.wire.FileEntry;
 
 /**
  * The store's dates between a file's rename away from its object's key and its return. A direct

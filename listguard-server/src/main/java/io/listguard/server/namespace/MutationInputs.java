@@ -1,11 +1,10 @@
 package io.listguard.server.namespace;
 
-import io.listguard.common.ConcurrencyLimiter;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;

@@ -1,12 +1,6 @@
 package io.listguard.server.rpc;
 
 import com.google.common.collect.Comparators;
-import io.listguard.common.Scheduler;
-import io.listguard.common.Futures;
-import java.util.function.Supplier;
-import java.time.Duration;
-import io.listguard.server.index.common.MemoryBudget;
-
 import com.google.protobuf.AbstractParser;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -16,13 +10,18 @@ import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.BudgetedParser;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Request;
+import io.listguard.server.index.common.MemoryBudget;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Charges each request to the node's {@link MemoryBudget} before it is decoded, for itself and its

@@ -1,7 +1,5 @@
 package io.listguard.server.listing;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import com.google.common.reflect.Reflection;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectHead;
@@ -13,6 +11,7 @@ import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Rows;

@@ -1,7 +1,5 @@
 package io.listguard.server.listing;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import static io.listguard.server.listing.ListingFixture.decodeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +16,7 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;

@@ -1,7 +1,5 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.server.index.common.MemoryBudget;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -26,6 +24,7 @@ import io.listguard.protocol.wire.UploadLease;
 import io.listguard.protocol.wire.UploadLeaseRequest;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.index.TransactionService;
+import io.listguard.server.index.common.MemoryBudget;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.inspection.Fsck;
 import io.listguard.server.listing.ListingConfig;

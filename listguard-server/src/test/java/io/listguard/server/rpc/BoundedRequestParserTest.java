@@ -1,20 +1,19 @@
 package io.listguard.server.rpc;
 
-import io.listguard.server.index.common.MemoryBudget;
-import io.listguard.common.SimulatedScheduler;
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Target;
+import io.listguard.server.index.common.MemoryBudget;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package io.listguard.server.bucket.read;
 
-import io.listguard.server.namespace.SparseListing;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Utf8;
@@ -17,6 +15,7 @@ import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.index.format.Rows;
+import io.listguard.server.namespace.SparseListing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

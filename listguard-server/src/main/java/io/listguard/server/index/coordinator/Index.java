@@ -1,9 +1,8 @@
 package io.listguard.server.index.coordinator;
 
-import io.listguard.common.Scheduler;
-
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationResponse;
