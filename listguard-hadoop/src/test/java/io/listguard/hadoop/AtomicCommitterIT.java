@@ -1,16 +1,15 @@
 package io.listguard.hadoop;
 
+import static io.listguard.hadoop.CommitterJob.listFiles;
 import static org.apache.hadoop.fs.contract.ContractTestUtils.touch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.listguard.client.Batch;
-import io.listguard.client.listing.ListOptions;
 import io.listguard.hadoop.commit.AtomicCommitter;
 import io.listguard.hadoop.commit.AtomicCommitterFactory;
 import io.listguard.hadoop.commit.RedefinitionMarker;
-import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -188,7 +187,7 @@ class AtomicCommitterIT {
     writeFiles(0, 0, "committed").commitTask();
     writeFiles(1, 0, "running");
 
-    assertThat(listFiles(parent)).allMatch(name -> name.matches("(_[^/]*/){3}.*"));
+    assertThat(listFiles(parent)).isNotEmpty().allMatch(name -> name.matches("(_[^/]*/){3}.*"));
   }
 
   @Test
@@ -216,12 +215,5 @@ class AtomicCommitterIT {
       touch(fileSystem, new Path(attempt.committer().getWorkPath(), name));
     }
     return attempt;
-  }
-
-  private List<String> listFiles(String path) throws IOException {
-    return fileSystem.getClient().list(path, ListOptions.RECURSIVE).stream()
-        .filter(entry -> !entry.isDirectory())
-        .map(ListingEntry::name)
-        .toList();
   }
 }

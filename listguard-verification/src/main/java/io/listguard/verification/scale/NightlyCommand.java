@@ -353,7 +353,9 @@ public class NightlyCommand extends ScenarioCommand {
         "client_defaults",
         Stream.of(writers, readers)
             .allMatch(pool -> pool.getPolicy().equals(ClientPool.CallPolicy.CLIENT_DEFAULTS)));
-    if (!generator.existingCluster) {
+    if (generator.existingCluster) {
+      results.put("known_settings", false);
+    } else {
       results.putAll(checkClusterSettings(context));
     }
     results.put(
