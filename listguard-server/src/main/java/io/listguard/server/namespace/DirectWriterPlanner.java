@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
-import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -26,7 +25,7 @@ final class DirectWriterPlanner {
   private final Transaction transaction;
   private final long timestamp;
   private final List<NamespaceChange.PrefixHidden> hiddenPrefixes = new ArrayList<>();
-  private final List<String> deletedPrefixes = new ArrayList<>();
+  private boolean deletesSubtree;
 
   DirectWriterPlanner(
       Index index,
@@ -46,11 +45,9 @@ final class DirectWriterPlanner {
     hiddenPrefixes.add(hidden);
   }
 
-  /** Records the recursive delete of a directory. Early DELETEs cover only its own prefix. */
-  void addDeletedDirectory(Position position, DirectoryEntry directory) {
-    if (directory.getBackingPrefix().equals(position.toPath().toPrefix())) {
-      deletedPrefixes.add(directory.getBackingPrefix());
-    }
+  /** Records the recursive delete of a directory, whose objects the early DELETEs must list. */
+  void recordSubtreeDelete() {
+    deletesSubtree = true;
   }
 
   /** Returns {@code response} with the cutoff and the mode of the planned steps. */
@@ -87,21 +84,17 @@ final class DirectWriterPlanner {
               return shared.isEmpty()
                   ? completedFuture(response)
                   : needsReturnDelay(shared, modes)
-                      .thenCompose(needed -> markShared(response, needed));
+                      .thenApply(needed -> markShared(response, needed));
             });
   }
 
-  private CompletableFuture<MutationResponse> markShared(
-      MutationResponse response, boolean needsReturnDelay) {
+  private MutationResponse markShared(MutationResponse response, boolean needsReturnDelay) {
     MutationResponse.Builder shared = response.toBuilder().setSharedRemoval(true);
     if (needsReturnDelay) {
       shared.setCutoffEpochSecond(transaction.getLatestRemovalSecond());
+      shared.setScansSubtrees(deletesSubtree);
     }
-    return needsReturnDelay && !deletedPrefixes.isEmpty()
-        ? listener
-            .isLargeDelete(deletedPrefixes)
-            .thenApply(large -> shared.setScansSubtrees(!large).build())
-        : completedFuture(shared.build());
+    return shared.build();
   }
 
   private static boolean isShared(ModeTable modes, NamespacePath path, StoreTime now) {

@@ -459,7 +459,7 @@ final class MutationPlanner {
     Removal.Kind kind =
         recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
     if (recursive) {
-      directWriters.addDeletedDirectory(position, entry.getDirectory());
+      directWriters.recordSubtreeDelete();
     }
     PathResolver.deleteLink(transaction, recordMove(entry));
     removedDirectories.add(position.toPath());

@@ -32,14 +32,6 @@ public interface NamespaceListener extends StoreRecords {
     return CompletableFuture.completedFuture(ModeTable.EMPTY);
   }
 
-  /**
-   * Returns whether the store lists too many objects under {@code prefixes} to delete them before a
-   * reply. It never fails.
-   */
-  default CompletableFuture<Boolean> isLargeDelete(List<String> prefixes) {
-    return CompletableFuture.completedFuture(false);
-  }
-
   /** Records that a removal of {@code path} has waited for direct writers. */
   default void recordWait(NamespacePath path, Duration duration) {}
 

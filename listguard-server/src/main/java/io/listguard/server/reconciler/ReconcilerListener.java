@@ -40,7 +40,6 @@ import io.listguard.server.namespace.Position;
 import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.copy.RenamedSourceCopier;
-import io.listguard.server.reconciler.delete.DeleteSizeCheck;
 import io.listguard.server.reconciler.delete.EarlyDeleteBatcher;
 import io.listguard.server.storage.Row;
 import io.listguard.server.upload.LeaseService;
@@ -166,11 +165,6 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public CompletableFuture<ModeTable> readModes() {
     return modes.readTable();
-  }
-
-  @Override
-  public CompletableFuture<Boolean> isLargeDelete(List<String> prefixes) {
-    return new DeleteSizeCheck(recorder.scheduler(), probe).isLargeDelete(prefixes);
   }
 
   @Override

@@ -67,8 +67,6 @@ class LateDeleteTest {
     world.schedule(
         Duration.ofSeconds(10), deployment.gates.delayAll(lookup::equals)::releaseMessages);
     world.await(client.existsAsync("/staging"));
-    // The first LIST counts the objects, and the second is the scan of the first attempt.
-    deployment.gates.delayNext(Message.ofListing("staging/"));
     deployment.gates.delayNext(Message.ofListing("staging/"));
     MessageGates.Gate hedgeGate = deployment.gates.delayNext(Message.ofListing("staging/"));
     world.schedule(Duration.ofSeconds(59), hedgeGate::releaseMessages);

@@ -9,7 +9,6 @@ import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.gateway.GatewayBackends;
 import io.listguard.s3api.S3Backend;
-import io.listguard.s3api.S3Operation;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
 import java.time.Duration;
@@ -125,20 +124,17 @@ class OneWaitTest {
   }
 
   @Test
-  void largeDeleteSendsNoDeleteBeforeItsReply() {
+  void largeDeleteSendsDeletesBeforeItsReply() {
     writeObjects(IntStream.range(0, 5002).mapToObj(i -> "t/" + i % 2 + "/" + i).toList());
-    long copyCount = bucket.getRequestCount(S3Operation.COPY);
     var batch =
         new Batch().delete("/t/0", DeleteMode.RECURSIVE).delete("/t/1", DeleteMode.RECURSIVE);
 
-    assertOneWait(
-        "t/0/later",
-        () -> client.applyAsync(batch).thenRun(() -> assertThat(countObjects()).isEqualTo(5002)));
-    assertThat(bucket.getRequestCount(S3Operation.COPY)).isEqualTo(copyCount);
-    assertThat(countObjects()).isOne();
-  }
+    world.await(client.createDeferringView().applyAsync(batch));
+    assertThat(bucket.getContents()).doesNotContainKeys("t/0/0", "t/1/1");
 
-  private long countObjects() {
-    return bucket.getControl().listTruth("t/").size();
+    world.runFor(LAG.multipliedBy(30));
+    assertThat(bucket.getContents().keySet())
+        .filteredOn(key -> key.startsWith("t/"))
+        .containsExactly("t/");
   }
 }
