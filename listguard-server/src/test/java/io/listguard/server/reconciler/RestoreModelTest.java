@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +77,10 @@ class RestoreModelTest {
       fixture.bucket.setStaleObjects(staleDuringRestore ? staleObjects : List.of());
       restoreBackup(file);
       fixture.bucket.setStaleObjects(staleObjects);
-      Multiset<String> storedContents = getStoredContents();
+      // A restore's copy of a staging object is not counted, because it replaces its source.
+      var restoredClusterKeys = new StagingKeys(2);
+      Multiset<String> storedContents =
+          getStoredContents(key -> restoredClusterKeys.parseLeaseId(key).isEmpty());
       Map<String, String> restored = readNamespace();
       checkUnchangedNodes(restored);
       checkRenamedFiles(restored);
@@ -173,16 +177,14 @@ class RestoreModelTest {
     fixture.disconnectedIncarnation = 0;
   }
 
-  /** A restore's copy of a staging object is not counted, because it replaces its source. */
-  private Multiset<String> getStoredContents() {
-    var restoredClusterKeys = new StagingKeys(2);
+  private Multiset<String> getStoredContents(Predicate<String> keyFilter) {
     return HashMultiset.create(
         Maps.filterEntries(
                 fixture.bucket.getContents(),
                 object ->
                     !object.getValue().isEmpty()
                         && !object.getKey().startsWith(BucketOwnership.PREFIX)
-                        && restoredClusterKeys.parseLeaseId(object.getKey()).isEmpty())
+                        && keyFilter.test(object.getKey()))
             .values());
   }
 
@@ -323,7 +325,7 @@ class RestoreModelTest {
       fixture.world.runFor(LAG);
     }
     assertThat(fixture.awaitIdle("/")).isEmpty();
-    assertThat(getStoredContents()).isEqualTo(storedContents);
+    assertThat(getStoredContents(key -> true)).isEqualTo(storedContents);
     Map<String, String> namespace = readNamespace();
     Map<String, String> objects = fixture.bucket.getContents();
     assertThat(objects).containsAllEntriesOf(Maps.filterKeys(namespace, key -> !key.endsWith("/")));

@@ -117,6 +117,18 @@ class StoreLimitsTest {
   }
 
   @Test
+  void earlyWriteAtTheKeyOfABlockedFileSurvivesAndIsListedOrNotConverged() {
+    renameArchivedObject("d/archived");
+    bucket.putObject("d/archived", "later");
+    fixture.world.runFor(LAG.multipliedBy(30));
+
+    assertThat(bucket.getContents()).containsEntry("d/archived", "later");
+    if (fixture.getBacklog("/d/archived").getConverged()) {
+      assertThat(fixture.listKeys()).as("the converged write").contains("d/archived");
+    }
+  }
+
+  @Test
   void writeThatABlockedRenameHidesHasNotConverged() {
     renameArchivedObject("d/archived");
     bucket.putObject("d/day/later", "content");
