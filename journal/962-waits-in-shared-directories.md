@@ -8,7 +8,7 @@ All figures are from one run each, with a 20 ms store and a 1 s clock margin. Th
 | --- | --- | --- |
 | The delay is in milliseconds instead of whole seconds. | delete of a file: 4,343 ms; rename: 3,398 ms | 2,997 and 2,998 ms |
 | That, and no wait for the commit ([960](960-new-directories-do-not-wait.md)). | overwrite of 10 files: 6,773 ms | 3,000 ms |
-| A large delete sends no early DELETE. | overwrite of 100,000: 16,063 ms, 21.8 s of CPU, 11,714 store requests | 2,880 ms, 2.5 s, 20 |
+| A large delete sends no early DELETE ([reverted](#large-deletes)). | overwrite of 100,000: 16,063 ms, 21.8 s of CPU, 11,714 store requests | 2,880 ms, 2.5 s, 20 |
 | A gateway request waits once, through a deferring view of the client. | DeleteObjects of 1,000 partitions: 63 s in an earlier run on other cores | 31 s; 26 s with 606 per-key errors on cold JVMs |
 | The SDK for C++ gets a body before the wait. | pyarrow's `delete_file` and `move` failed in that earlier run | each succeeds in 2.7 to 3.1 s (4.7 s as the cluster's first call) |
 
@@ -22,9 +22,13 @@ Early DELETEs protect a producer's rewrite only for the keys that they reach. Of
 | --- | --- |
 | Sign all early DELETEs only until the call's cutoff. | One wait for every size, but a small delete on a throttled store would lose its protection. Not built. |
 | Each attempt counts the objects after the commit. | Unsafe. A hedge that counts more returns at once, while the first attempt still deletes. |
-| **Count before the commit, and log the answer.** | Chosen. It costs one flat LIST for a small directory. Above 5,000 objects, the first keys lose the protection that the others never had. |
+| Count before the commit, and log the answer. | Built, then reverted. It costs one flat LIST for a small directory. Above 5,000 objects, the first keys lose the protection that the others never had. |
+| **Send early DELETEs until the reply's timeout, at every size.** | Kept, as at 591756b7. |
 
-A count that takes over 1 s says "small", so a busy store brings the 12 s back.
+The count lost because it traded a guarantee for speed: a delete of over 5,000 objects protected no key from K1, where 591756b7 protected the first 2,000 to 5,000. An independent reader (a model) found that.
+Its gain was also unreliable, since a count that took over 1 s said "small".
+So a large overwrite in a shared directory is slow again. That of 100,000 files took 16 s before the count, and was not timed again. [`adopt`](961-directory-modes.md) is the way to avoid that wait.
+The code is `experiments/large-deletes/count-before-commit.patch`, with the base commit 7633c155. `OneWaitTest.largeDeleteSendsDeletesBeforeItsReply` replaces its test.
 
 ## pyarrow
 

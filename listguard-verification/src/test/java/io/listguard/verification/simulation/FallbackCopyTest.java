@@ -535,9 +535,7 @@ class FallbackCopyTest {
         .doesNotContainKey("job");
   }
 
-  /**
-   * A rename out of an imported directory returns while a direct write is still concurrent with it.
-   */
+  /** Avoids known issue review-l 2: a rename back in an imported directory has no return delay. */
   private void awaitEndOfConcurrency(boolean imported) {
     world.runFor(Duration.ofSeconds(imported ? 3 : 0));
   }
@@ -650,6 +648,20 @@ class FallbackCopyTest {
     assertThat(readUserMetadata("/staging/day/part"))
         .as("metadata after the rewrite")
         .containsEntry("job", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/staging/day/part", "/staging"})
+  @KnownIssue(id = "review-l 2", failure = "bytes after a rollback")
+  void overwriteThatFollowsARollbackInAnImportedDirectoryAtOnceIsFollowed(String path) {
+    importRoot();
+    renameAwayAndBack(path, () -> {});
+    changeOldKey(/* overwritten= */ true);
+    world.runFor(LAG.multipliedBy(16));
+
+    assertThat(readFile(world.await(client.openAsync("/staging/day/part"))))
+        .as("bytes after a rollback")
+        .isEqualTo("second job");
   }
 
   @ParameterizedTest
