@@ -18,6 +18,9 @@ Every table that was already in the bucket is merged, so each job commit took 3 
 What remains is one LIST and one HEAD for the new name. The client's table of running waits, and the gateway's special call for a rename into a new parent, are gone.
 
 **Checkers.** They changed in a commit of their own. `VersionModel` lets a write within its window after a client's mkdir show, and `verify faults` writes into its new directory after that window.
-The model cannot tell in every case that a parent is authoritative, so it allows the window there too, unless the parent's own mkdir is older than the window. `newDirectoryInAnAuthoritativeOneHidesAWriteThatFollowsAtOnce` pins that case.
+
+That first version was weaker than the decision, as an independent reader (a model) found. It gave every mkdir the window, and relied on an ancestor's own interval to hide the write in an authoritative parent. But any rename or delete under the same top-level name, even a refused one, ended that interval.
+Now each directory's interval stores its window. It is 0 under a directory that a client created over a window earlier, until an import, or a rename or delete at or above that ancestor that may have been applied.
+`VersionModelTest` pins these limits, and its four cases with an unrelated or refused call fail on the first version. The stricter rule found no product fault; [entry 961](961-directory-modes.md#the-checker) has the seeds.
 
 **A surprise.** The test of K11 (d) passed afterwards. It had relied on the 3 s wait and a lag that ended just before the import's scan. It now sets the lag of its overwrite to 0, and fails as before.

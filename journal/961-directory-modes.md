@@ -44,6 +44,25 @@ Median of three, or one run for 100,000 objects. One caller, 20 ms store, 90 s l
 | overwrite 100,000 | 16,063 | 104 |
 | rename 100,000 | 6,033 | 107 |
 
+## The checker
+
+At first a third of the existing seeds with direct writers adopted directories, often the root. An independent reader (a model) found that this had weakened them.
+The model ignored releases and applied refused adoptions, so three checks stayed off for the rest of such a run: that an earlier write is listed, that a removal waits for its cutoff, and that its early requests precede its reply.
+
+- **Modes have additional seeds,** from 3,000,000,000 on. CI again runs 150 seeds with direct writers and no adoption, and 100 without faults, as at 591756b7. It adds 50 with modes, with and without faults.
+- **A refused adoption changes nothing** in the model.
+- **An applied release ends an adoption,** unless it overlaps a call. The path then counts as imported, because any use may have imported it, until it is deleted or renamed.
+
+| seeds with direct writers, with this checker and that of [entry 960](960-new-directories-do-not-wait.md) | count | failed |
+| --- | --- | --- |
+| from 2 | 1,500 | none |
+| from 2, without faults | 2,000 | 1703, which reports a loss of the stated window [twice](702-loss-reported-twice.md) |
+| from 3,000,000,002 | 4,000 | 3000002879 |
+| from 3,000,000,002, without faults | 900 | none |
+
+**Seed 3000002879 found a product fault** that the first model had hidden. `ModeEditor.changeMode` committed an adoption, and its following read of the table failed with `UNAVAILABLE` while all nodes were cut off.
+The client reported "not applied", against G5, and later direct writes were hidden. The seed passes if that read's failure is reported as `OUTCOME_UNKNOWN`.
+
 ## Limits
 
 - `release` cannot make an imported directory merged again, because a shard's header records its import for good. A producer that returns there needs an `import` after its writes.

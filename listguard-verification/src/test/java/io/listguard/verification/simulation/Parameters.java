@@ -71,7 +71,10 @@ record Parameters(
                   : drawOne(random, Profile.FOREIGN_OBJECTS, Profile.LAG_PAST_BOUND);
         };
     boolean direct = profile == Profile.DIRECT_WRITERS;
-    boolean changesModes = race.isEmpty() && seed / SeedKind.values().length % 3 == 0;
+    boolean changesModes =
+        race.isEmpty()
+            && (seed >= SeedKind.FIRST_MODE_SEED
+                || (!direct && SeedKind.getIndexInKind(seed) % 3 == 0));
     return new Parameters(
         race,
         profile,

@@ -6,6 +6,12 @@ enum SeedKind {
   RACE,
   DIRECT_WRITERS;
 
+  /**
+   * From this seed on, every run without a race adopts and releases directories. No lower seed with
+   * direct writers does, because an adoption turns off the checks of merged directories under it.
+   */
+  static final long FIRST_MODE_SEED = 3_000_000_000L;
+
   static SeedKind selectKind(long seed) {
     return values()[Math.floorMod(seed, values().length)];
   }

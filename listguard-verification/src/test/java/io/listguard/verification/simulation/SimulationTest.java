@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 450;
   private static final long FAULT_FREE_SEED_COUNT = 100;
+  private static final long MODE_SEED_COUNT = 50;
 
   @Test
   void fixedSeedsKeepEveryGuarantee() {
@@ -39,6 +41,8 @@ class SimulationTest {
     assertThat(totals.get("direct.client_calls.applied")).isGreaterThan(SEED_COUNT / 2);
     assertThat(totals.get("direct.gateway_calls.applied")).isGreaterThan(SEED_COUNT / 2);
     assertThat(totals.get("direct.removals")).isGreaterThan(SEED_COUNT / 2);
+    // An adoption turns off the checks of merged directories, so it has seeds of its own.
+    assertThat(totals.get("direct.mode_changes")).isZero();
     // A reported problem excuses some checks of the final state.
     assertThat(totals.get("direct.converged")).isGreaterThan(SEED_COUNT / 6);
     // A race that waits for a message which is no longer sent tests nothing.
@@ -74,15 +78,48 @@ class SimulationTest {
   @Test
   void directWritersWithoutFaultsKeepEveryGuarantee() {
     assertThat(
-            LongStream.range(0, FAULT_FREE_SEED_COUNT * SeedKind.values().length)
-                .filter(seed -> SeedKind.selectKind(seed) == SeedKind.DIRECT_WRITERS)
-                .parallel()
-                .mapToObj(seed -> Simulation.runSeed(seed, Parameters::withoutFaults))
-                .filter(report -> !report.violations().isEmpty())
-                .map(Simulation.Report::describeFailure)
-                .toList())
+            describeFailures(
+                runDirectWriterSeeds(0, FAULT_FREE_SEED_COUNT, Parameters::withoutFaults)))
         .as("the failures, which bin/simulate replays with --no-faults")
         .isEmpty();
+  }
+
+  @Test
+  void directWritersWithModeChangesKeepEveryGuarantee() {
+    checkModeSeeds(UnaryOperator.identity(), "without options");
+  }
+
+  @Test
+  void directWritersWithModeChangesAndWithoutFaultsKeepEveryGuarantee() {
+    checkModeSeeds(Parameters::withoutFaults, "with --no-faults");
+  }
+
+  private static void checkModeSeeds(UnaryOperator<Parameters> adjuster, String replayOptions) {
+    List<Simulation.Report> reports =
+        runDirectWriterSeeds(SeedKind.FIRST_MODE_SEED, MODE_SEED_COUNT, adjuster);
+
+    assertThat(describeFailures(reports))
+        .as("the failures, which bin/simulate replays %s", replayOptions)
+        .isEmpty();
+    assertThat(
+            reports.stream().mapToLong(report -> report.counts().get("direct.mode_changes")).sum())
+        .isGreaterThan(MODE_SEED_COUNT / 2);
+  }
+
+  private static List<Simulation.Report> runDirectWriterSeeds(
+      long firstSeed, long seedCount, UnaryOperator<Parameters> adjuster) {
+    return LongStream.range(firstSeed, firstSeed + seedCount * SeedKind.values().length)
+        .filter(seed -> SeedKind.selectKind(seed) == SeedKind.DIRECT_WRITERS)
+        .parallel()
+        .mapToObj(seed -> Simulation.runSeed(seed, adjuster))
+        .toList();
+  }
+
+  private static List<String> describeFailures(List<Simulation.Report> reports) {
+    return reports.stream()
+        .filter(report -> !report.violations().isEmpty())
+        .map(Simulation.Report::describeFailure)
+        .toList();
   }
 
   /** A second JVM has other identity hashes and another iteration order of Set.of and Map.of. */

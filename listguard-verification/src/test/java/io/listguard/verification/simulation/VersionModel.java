@@ -42,14 +42,19 @@ final class VersionModel {
   /** A shorter call has had no attempt that was left unanswered. */
   private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** An interval in which {@code directory} was certainly authoritative and never imported. */
-  private record ClosedDirectory(String directory, long startNanos, long endNanos) {
-    /**
-     * The creation does not wait for its cutoff, so a write within the window is concurrent with
-     * it. If the parent is closed too, the parent's own interval still hides that write.
-     */
+  /**
+   * An interval in which {@code directory} was certainly authoritative and never imported.
+   *
+   * @param windowNanos how long after {@code startNanos} a direct write may still be listed
+   */
+  private record ClosedDirectory(
+      String directory, long startNanos, long windowNanos, long endNanos) {
     boolean hidesWriteAt(long writeNanos) {
-      return startNanos + WINDOW_NANOS < writeNanos;
+      return startNanos + windowNanos <= writeNanos;
+    }
+
+    ClosedDirectory withEnd(long nanos) {
+      return new ClosedDirectory(directory, startNanos, windowNanos, nanos);
     }
   }
 
@@ -64,12 +69,16 @@ final class VersionModel {
   /** The paths at and under which the index may decide alone. */
   private final Set<String> indexedPaths = new TreeSet<>();
 
-  /** The paths that may have been exclusive. Unlike an entry, an adoption outlasts a delete. */
+  /** The paths that may be exclusive. Unlike an entry, an adoption outlasts a delete. */
   private final Set<String> adoptedPaths = new TreeSet<>();
 
   private final Set<String> attemptedKeys = new TreeSet<>();
 
   private final List<ClosedDirectory> closedDirectories = new ArrayList<>();
+
+  /** When each directory was created by a client, unless a call may have moved or deleted it. */
+  private final Map<String, Long> creationNanosByDirectory = new TreeMap<>();
+
   private boolean importRequested;
 
   /**
@@ -86,25 +95,20 @@ final class VersionModel {
     this.shadowing = shadowing;
     lagNanos = lag.toNanos();
     history.getVersions().stream().filter(ObjectVersion::direct).forEach(this::addDirectVersion);
-    Queue<RecordedCall> adoptions =
+    Queue<RecordedCall> modeChanges =
         calls.stream()
-            .filter(call -> call.request().kind() == Kind.ADOPT)
+            .filter(call -> call.request().kind().changesMode())
+            .filter(call -> call.outcome() != Outcome.NOT_APPLIED)
             .collect(Collectors.toCollection(ArrayDeque::new));
     for (RecordedCall call : calls) {
-      // An adoption counts as earlier than the calls that it overlaps.
-      while (!adoptions.isEmpty() && adoptions.peek().startNanos() <= call.endNanos()) {
-        RecordedCall adoption = adoptions.remove();
-        applyAdoption(
-            new RecordedCall(
-                Math.min(adoption.startNanos(), call.startNanos()),
-                adoption.endNanos(),
-                adoption.request(),
-                adoption.outcome()));
-      }
       if (!call.request().kind().changesMode()) {
+        while (!modeChanges.isEmpty() && modeChanges.peek().startNanos() <= call.endNanos()) {
+          applyModeChange(modeChanges.remove(), call.startNanos());
+        }
         applyCall(call);
       }
     }
+    modeChanges.forEach(change -> applyModeChange(change, NEVER));
   }
 
   List<VersionState> getStates() {
@@ -224,6 +228,7 @@ final class VersionModel {
         case ADOPT, RELEASE -> throw new IllegalArgumentException(call + " is no mutation");
       }
       if (request.kind() == Kind.RENAME || request.kind() == Kind.DELETE) {
+        creationNanosByDirectory.keySet().removeIf(directory -> isAtOrUnder(directory, path));
         Stream.of(path, destination)
             .map(KeyPaths::getTopLevelName)
             .forEach(
@@ -306,8 +311,17 @@ final class VersionModel {
     addDirectory(path, /* direct= */ false, call.startNanos());
     // The gateway also acknowledges a directory that exists.
     if (call.outcome() == Outcome.APPLIED && !call.request().gateway() && !importRequested) {
-      closedDirectories.add(new ClosedDirectory(path, call.endNanos(), NEVER));
+      long windowNanos = hasAuthoritativeAncestor(path, call) ? 0 : WINDOW_NANOS;
+      closedDirectories.add(new ClosedDirectory(path, call.endNanos(), windowNanos, NEVER));
+      creationNanosByDirectory.put(path, call.endNanos());
     }
+  }
+
+  /** Returns whether a client created an ancestor of {@code path} over a window before the call. */
+  private boolean hasAuthoritativeAncestor(String path, RecordedCall call) {
+    return listAncestors(path).stream()
+        .map(ancestor -> creationNanosByDirectory.getOrDefault(ancestor, NEVER))
+        .anyMatch(creationNanos -> creationNanos + WINDOW_NANOS < call.startNanos());
   }
 
   private void reopenDirectories(RecordedCall call) {
@@ -321,7 +335,7 @@ final class VersionModel {
                   || isAtOrUnder(request.key(), tree)
                   || isAtOrUnder(request.destination(), tree);
           return affected && closed.endNanos() == NEVER
-              ? new ClosedDirectory(closed.directory(), closed.startNanos(), call.startNanos())
+              ? closed.withEnd(call.startNanos())
               : closed;
         });
   }
@@ -329,6 +343,7 @@ final class VersionModel {
   /** A put or a rename creates an entry at {@code path}. */
   private void occupyPath(RecordedCall call, String path) {
     indexedPaths.add(path);
+    creationNanosByDirectory.keySet().removeIf(directory -> isAtOrUnder(directory, path));
     hideUnsettledVersions(call, path);
     if (call.request().forced()) {
       findCoveredStates(call).stream()
@@ -414,6 +429,31 @@ final class VersionModel {
         state.markUnindexed();
       }
     }
+  }
+
+  /**
+   * Applies {@code change} before the call that starts at {@code nextCallNanos}. An adoption counts
+   * as earlier than a call that it overlaps, and a release that overlaps a call is ignored.
+   */
+  private void applyModeChange(RecordedCall change, long nextCallNanos) {
+    if (change.request().kind() == Kind.ADOPT) {
+      applyAdoption(
+          new RecordedCall(
+              Math.min(change.startNanos(), nextCallNanos),
+              change.endNanos(),
+              change.request(),
+              change.outcome()));
+    } else if (change.endNanos() < nextCallNanos) {
+      applyRelease(change.request().key());
+    }
+  }
+
+  /** Any use may have imported an exclusive directory, which lasts until it is moved or deleted. */
+  private void applyRelease(String path) {
+    List<String> releasedPaths =
+        adoptedPaths.stream().filter(adopted -> isAtOrUnder(adopted, path)).toList();
+    releasedPaths.forEach(adoptedPaths::remove);
+    indexedPaths.addAll(releasedPaths);
   }
 
   /** Every earlier write stays listed, and a later one may be hidden. */
