@@ -33,7 +33,7 @@ public record ModeEditor(
                     ? completedFuture(0L)
                     : requireDirectory(request, path, table)
                         .thenCompose(unused -> commitChange(request, path, table)))
-        .thenCompose(unused -> readCurrentTable())
+        .thenCompose(unused -> readTableAfterCommit())
         .thenApply(
             table -> {
               StoreTime now = clock.estimateTime();
@@ -41,6 +41,17 @@ public record ModeEditor(
               long second =
                   request.getExclusive() ? table.getStartSecond(path) : now.latestSecond();
               return now.getSecondsUntilAfter(second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS);
+            });
+  }
+
+  /** The change is committed, so a failure of this read must not be reported as "not applied". */
+  private CompletableFuture<ModeTable> readTableAfterCommit() {
+    return readCurrentTable()
+        .exceptionally(
+            failure -> {
+              throw new RequestException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "The mode table could not be read after the change: " + failure.getMessage());
             });
   }
 

@@ -74,6 +74,13 @@ class SimulationTest {
     assertThat(report.violations()).as(report::describeFailure).isEmpty();
   }
 
+  @Test
+  void committedAdoptionIsNotReportedAsNotApplied() {
+    Simulation.Report report = Simulation.runSeed(3_000_002_879L);
+
+    assertThat(report.violations()).as(report::describeFailure).isEmpty();
+  }
+
   /** Only without faults must the requests before a reply succeed. */
   @Test
   void directWritersWithoutFaultsKeepEveryGuarantee() {
