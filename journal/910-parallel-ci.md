@@ -68,7 +68,7 @@ Single runs, each job on 2 cores of a machine whose other cores were saturated, 
 | the check of Swift, with its installation | 65 |
 
 The runner started its first job after about 22 s on 4 cores, which is the discovery. The largest sampled job, `ExternalClientsIT`, had 3.0 GB resident.
-The first `durations.txt` has these times, and estimates for the other long jobs.
+The first whole run on 32 cores took 13.6 minutes from a fresh clone, ordered by these times and by estimates: 114 jobs and 1,468 tests. Only the format check failed. `durations.txt` has that run's times.
 
 `JobQueueTest` shows that a job fails on a failed invocation, a failed setup, a halted JVM, an early exit with status 0 and a timeout,
 and that an orphan is killed. Discovery found every class with a test annotation, except three abstract ones and one whose tag is excluded.

@@ -61,7 +61,7 @@ The model ignored releases and applied refused adoptions, so three checks stayed
 | from 3,000,000,002, without faults | 900 | none |
 
 **Seed 3000002879 found a product fault** that the first model had hidden. `ModeEditor.changeMode` committed an adoption, and its following read of the table failed with `UNAVAILABLE` while all nodes were cut off.
-The client reported "not applied", against G5, and later direct writes were hidden. The seed passes if that read's failure is reported as `OUTCOME_UNKNOWN`.
+The client reported "not applied", against G5, and later direct writes were hidden. That read's failure is now reported as `OUTCOME_UNKNOWN`, and `SimulationTest` pins the seed.
 
 ## Limits
 

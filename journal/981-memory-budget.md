@@ -27,7 +27,9 @@ No batch was partly applied. The runs at 2 GiB had no full collection, and at mo
 
 **Wrong guess.** That memory was the only thing to ration. Six admitted batches on three cores each took about their whole timeout, hence the limit for each core.
 
-**Not done.** Fifty jobs were not run. The cause of the last run's timeout is unknown. One candidate is that a batch keeps its first deadline once an attempt has an unknown outcome, as after a missed heartbeat.
+**Fifty jobs** of 100,000 files, in one run on 32 cores at the default heap, all committed: the median after 29 s and the last after 73 s. Other listings had a p99 of 218 ms, and creates of 465 ms.
+
+**Not done.** The cause of the timeout on three cores is unknown. One candidate is that a batch keeps its first deadline once an attempt has an unknown outcome, as after a missed heartbeat.
 A plan is no smaller than before: each path has its own copies of its ancestors' names (about 50 MB of the 365, computed), and the transaction holds builders and messages at once.
 
 ## Probes or a listing

@@ -167,6 +167,7 @@ Each entry records one decision or bug, with the options that were tried and the
 - [971](971-store-cost.md) The CPU time of the simulator and the generator
 - [972](972-partitions-profile.md) The partitions profile and the directories benchmark
 - [993](993-where-the-time-goes.md) Where the time goes after blocks and the write feed
+- [994](994-nightly-cycle-before-blocks.md) The nightly cycle before blocks
 
 ### Blocks and the write path
 
