@@ -62,5 +62,13 @@ The host was contended in some runs: the second and third of the first pair on b
 **Wrong guess.** That CPU time would follow the rows. Rows fell by two thirds or more and CPU time by 18%; slot blocks alone gained nothing measurable. Applying entries and compaction shrank, but they were a small part.
 The study predicted that the number of requests would be what remains, at a third of today's cost. It remains, at nearly its old cost.
 
+## Beyond that load
+
+One short run each on the first machine, with the commands of docs/performance.md.
+
+- `production` at three times the load ended after 26 s of its warm-up with `OVERLOADED`, so it has no figures.
+- `partitions` took 18.8 index cores, 10.4 rows and 12.9 peer messages per file, and dropped 32,353 calls. Outside its burst, commits into the adopted tables had a p99 of 362 ms,
+  and recursive listings of 100, 1,000 and 10,000 directories 0.18, 2.0 and 20 s. No answer was wrong. It was not profiled.
+
 **Next, in this order.** The client loops: a shorter handler chain, fewer futures and wake-ups, and no RocksDB reads. A loop for each core costs about 20% per read at light load (entry 951), and its gain at high rates was not isolated.
 Then staging ownership, which is 2 of the 3.6 rows, and the disk writes.
