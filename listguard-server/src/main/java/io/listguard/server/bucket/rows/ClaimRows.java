@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.index.format.Compression;
 import io.listguard.server.index.format.Rows;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -51,6 +52,23 @@ public final class ClaimRows {
     return new StoredRow(rowKeys.locateClaim(firstKey), first.build().toByteString());
   }
 
+  /** Returns {@code row} as one of final copies, which may switch after {@code switchSecond}. */
+  public static StoredRow markFinal(StoredRow row, long switchSecond, long dueTimestamp) {
+    return new StoredRow(
+        row.address(),
+        row.parse(Claim.parser()).toBuilder()
+            .setSwitchEpochSecond(switchSecond)
+            .setDueTimestamp(dueTimestamp)
+            .build()
+            .toByteString());
+  }
+
+  /** Returns whether {@code row} has only final copies, which may switch at {@code storeTime}. */
+  public static boolean allowsSwitch(StoredRow row, Instant storeTime) {
+    long switchSecond = row.parse(Claim.parser()).getSwitchEpochSecond();
+    return switchSecond != 0 && storeTime.getEpochSecond() > switchSecond;
+  }
+
   /** Returns the claims of {@code row} by object key. */
   public static Map<String, Claim> parseClaims(StoredRow row) {
     Claim first = row.parse(Claim.parser());
@@ -63,6 +81,7 @@ public final class ClaimRows {
             .clearSiblings()
             .clearCompressedSiblings()
             .clearCompressedSiblingCount()
+            .clearSwitchEpochSecond()
             .build());
     for (Claim part :
         List.of(first, Compression.parseFrame(Claim.parser(), first.getCompressedSiblings()))) {

@@ -33,6 +33,7 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.DirectoryMode;
 import io.listguard.server.namespace.ModeCache;
+import io.listguard.server.namespace.StoreTime;
 import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -100,6 +101,7 @@ public final class ClaimSender {
 
   private final ObjectWriter writer;
   private final ModeCache modes;
+  private final LongSupplier storeRetryCounter;
   private final Duration requestWindow;
 
   public ClaimSender(
@@ -114,6 +116,7 @@ public final class ClaimSender {
       ModeCache modes,
       LongSupplier storeRetryCounter) {
     this.modes = modes;
+    this.storeRetryCounter = storeRetryCounter;
     this.scheduler = scheduler;
     this.config = config;
     this.index = index;
@@ -286,13 +289,19 @@ public final class ClaimSender {
     var claimed = new CompletableFuture<List<ClaimedBatch>>();
     var results = new ChangeBatch(index);
     Function<ClaimedBatch, CompletableFuture<ClaimedBatch>> sendRequests =
-        batch ->
-            sendAttempts(batch.attempts(), sequenceLength, observedNanos)
-                .thenApply(
-                    sent -> {
-                      recordResults(batch.row(), sent, results);
-                      return new ClaimedBatch(batch.row(), sent);
-                    });
+        batch -> {
+          long retryCount = storeRetryCounter.getAsLong();
+          return sendAttempts(batch.attempts(), sequenceLength, observedNanos)
+              .thenApply(
+                  sent -> {
+                    recordResults(
+                        batch.row(),
+                        sent,
+                        /* sentOnce= */ storeRetryCounter.getAsLong() == retryCount,
+                        results);
+                    return new ClaimedBatch(batch.row(), sent);
+                  });
+        };
     CompletableFuture<List<ClaimedBatch>> ended =
         permits.runWithPermits(
             permitCount,
@@ -358,12 +367,16 @@ public final class ClaimSender {
         Maps.transformValues(Maps.uniqueIndex(attempts, ClaimAttempt::key), ClaimAttempt::claim));
   }
 
-  private void recordResults(StoredRow row, List<ClaimAttempt> sent, ChangeBatch results) {
+  private void recordResults(
+      StoredRow row, List<ClaimAttempt> sent, boolean sentOnce, ChangeBatch results) {
     ClaimAttempt last = sent.get(sent.size() - 1);
     if (last.claim().getAcknowledged()) {
       monitor.reportStoreChange(last.key(), last.claim().hasWrite());
     }
-    StoredRow updated = createRow(sent);
+    StoredRow updated =
+        sentOnce && sent.stream().allMatch(FinalCopies::isFinal)
+            ? markFinal(createRow(sent), last.claim())
+            : createRow(sent);
     if (!updated.equals(row) || last.claim().getWrite().hasFallbackCopy()) {
       results.add(
           row,
@@ -373,6 +386,14 @@ public final class ClaimSender {
             sent.forEach(attempt -> recordFallback(transaction, attempt.claim()));
           });
     }
+  }
+
+  private StoredRow markFinal(StoredRow row, Claim claim) {
+    StoreTime now = clock.estimateTime();
+    long switchSecond = FinalCopies.getSwitchSecond(config, claim, now);
+    long dueTimestamp =
+        recorder.getDueTimestamp(Duration.ofSeconds(now.getSecondsUntilAfter(switchSecond)));
+    return ClaimRows.markFinal(row, switchSecond, Math.min(dueTimestamp, claim.getDueTimestamp()));
   }
 
   private void recordFallback(Transaction transaction, Claim claim) {

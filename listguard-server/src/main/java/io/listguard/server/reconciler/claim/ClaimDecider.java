@@ -27,10 +27,12 @@ import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.reconciler.claim.ClaimObservation.ObjectState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,19 +62,20 @@ public record ClaimDecider(
     ClaimFinisher finisher) {
   /** {@code observations} are either all deletes, or all writes for one directory. */
   CompletableFuture<Void> resolveObservations(
-      Collection<ClaimObservation> observations, long observedNanos) {
-    Claim first = observations.iterator().next().settled().claim();
+      Collection<ClaimObservation> listed, long observedNanos) {
+    Claim first = listed.iterator().next().settled().claim();
     CompletableFuture<Optional<DirectoryView>> directory =
         first.hasWrite()
             ? views.readDirectory(
                 first.getWrite().getDirectoryId(),
-                observations.stream()
+                listed.stream()
                     .map(observed -> observed.settled().claim().getWrite().getName())
                     .toList())
             : completedFuture(Optional.empty());
     return directory.thenComposeAsync(
         view -> {
           var resolution = new Resolution(view);
+          List<ClaimObservation> observations = resolution.deferUnsettledRows(listed);
           return resolution
               .readSources(observations)
               .thenCompose(unused -> resolution.readFallbackSources(observations))
@@ -104,6 +107,37 @@ public record ClaimDecider(
       changes =
           new ChangeBatch(
               index, transaction -> view.ifPresent(live -> live.requireUnmoved(transaction)));
+    }
+
+    /**
+     * Returns {@code observations} without the rows of final copies that cannot all switch. Those
+     * rows wait for their visibility delay.
+     */
+    List<ClaimObservation> deferUnsettledRows(Collection<ClaimObservation> observations) {
+      Set<StoredRow> deferredRows = new LinkedHashSet<>();
+      for (ClaimObservation observed : observations) {
+        SettledClaim settled = observed.settled();
+        if (settled.allowsOnlySwitch()
+            && !(observed.state() == ObjectState.EXPECTED && isCurrent(settled))) {
+          deferredRows.add(settled.row());
+        }
+      }
+      for (StoredRow row : deferredRows) {
+        Claim first = row.parse(Claim.parser());
+        Duration remaining =
+            config
+                .getVisibilityDelay()
+                .plusSeconds(first.getDeadlineEpochSecond() + 1 - clock.getLastEpochSecond());
+        changes.replaceRow(
+            row,
+            first.toBuilder()
+                .clearSwitchEpochSecond()
+                .setDueTimestamp(recorder.getDueTimestamp(remaining))
+                .build());
+      }
+      return observations.stream()
+          .filter(observed -> !deferredRows.contains(observed.settled().row()))
+          .toList();
     }
 
     /** Reads the sources of the copies that have failed, and those of copied markers. */

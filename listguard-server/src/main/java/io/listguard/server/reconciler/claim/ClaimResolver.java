@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Invariant: a claim outlives its effects. It is resolved only from a listing that started after
  * the store's clock passed the deadline plus the visibility delay, so the store's answer is current
- * for every key without a claim.
+ * for every key without a claim. A final copy may end earlier, but only by a switch.
  */
 public record ClaimResolver(
     Scheduler scheduler,
@@ -61,6 +61,11 @@ public record ClaimResolver(
                   } else {
                     claims.forEach((key, claim) -> settled.add(new SettledClaim(key, claim, row)));
                   }
+                } else if (ClaimRows.allowsSwitch(row, now)) {
+                  claims.forEach(
+                      (key, claim) ->
+                          settled.add(
+                              new SettledClaim(key, claim, row, /* allowsOnlySwitch= */ true)));
                 }
               }
               return CompletableFuture.allOf(
