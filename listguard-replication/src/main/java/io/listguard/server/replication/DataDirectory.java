@@ -17,7 +17,7 @@ public final class DataDirectory {
   private static final String IDENTITY_FILE_NAME = "identity";
 
   /** Partition leaders convert the rows of earlier formats, whose builds would misread these. */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private DataDirectory() {}
 
