@@ -23,11 +23,13 @@ import io.listguard.server.index.migration.Migration;
 import io.listguard.server.index.packed.BlockPacker;
 import io.listguard.server.index.packed.PackedLeadership;
 import io.listguard.server.index.partition.PartitionLeader;
+import io.listguard.server.index.partition.ShardReader;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.sequencer.Sequencer;
+import io.listguard.server.index.slots.ReplicaSlots;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.replication.proto.TermReport;
 import io.listguard.server.storage.ReplicaRows;
@@ -114,7 +116,13 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
     batchPacer = new Pacer(scheduler, MAX_BATCH_DELAY, FULL_BATCH_WRITE_COUNT);
     sequencerClient = new SequencerClient(scheduler, config, transport);
     timestamps = new TimestampSource(scheduler, sequencerClient);
-    partitionClient = new PartitionClient(scheduler, config, transport, timestamps);
+    partitionClient =
+        new PartitionClient(
+            scheduler,
+            config,
+            transport,
+            timestamps,
+            new ReplicaSlots(config.slots(), ShardReader::read));
     var layouts = new LayoutCache(config.partitionCount());
     committer = new Committer(scheduler, sequencerClient, partitionClient, timestamps, layouts);
     index =

@@ -29,6 +29,7 @@ public final class SimulatedGroup {
   private long termNumber;
   private boolean sendingSnapshot;
   private Duration replyDelay = Duration.ZERO;
+  private Duration appendDelay = Duration.ZERO;
   private final List<Consumer<RowBatch>> commitListeners = new ArrayList<>();
 
   public SimulatedGroup(SimulatedScheduler world, int groupId, Supplier<Duration> latency) {
@@ -49,6 +50,11 @@ public final class SimulatedGroup {
    */
   public void setReplyDelay(Duration delay) {
     replyDelay = delay;
+  }
+
+  /** Delays the commit of each later append. */
+  public void setAppendDelay(Duration delay) {
+    appendDelay = delay;
   }
 
   public void setSendingSnapshot(boolean sending) {
@@ -106,7 +112,7 @@ public final class SimulatedGroup {
         return result;
       }
       world.schedule(
-          latency.get(),
+          latency.get().plus(appendDelay),
           () -> {
             boolean committed = current == this;
             if (!committed && (process.isIsolated() || world.getRandom().nextBoolean())) {

@@ -5,11 +5,11 @@ import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.TransactionConfig;
 import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.ShardRows;
+import io.listguard.server.index.proto.PartitionProgress;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerRequest;
@@ -19,12 +19,16 @@ import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.slots.ReplicaSlots;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Sends requests to the partition leaders that the term registry names. */
 public final class PartitionClient {
+
+  private record Lookup(int partition, ShardQuery query, long timestamp) {}
 
   private final Scheduler scheduler;
   private final TransactionConfig config;
@@ -32,17 +36,25 @@ public final class PartitionClient {
   private final TimestampSource timestamps;
   private final ReplicaReader replicas;
   private final List<RetryQueue> retryQueues;
+  private final Map<Lookup, CompletableFuture<ShardResult>> runningLookups =
+      new ConcurrentHashMap<>();
 
   public PartitionClient(
       Scheduler scheduler,
       TransactionConfig config,
       PeerTransport transport,
-      TimestampSource timestamps) {
+      TimestampSource timestamps,
+      ReplicaSlots replicaSlots) {
     this.scheduler = scheduler;
     this.config = config;
     this.transport = transport;
     this.timestamps = timestamps;
-    this.replicas = new ReplicaReader(timestamps, transport, new ReplicaSlots(config.slots()));
+    this.replicas =
+        new ReplicaReader(
+            timestamps,
+            transport,
+            replicaSlots,
+            new ReplicaProgress(scheduler, config.partitionCount(), this::requestProgress));
     this.retryQueues =
         Stream.generate(() -> new RetryQueue(scheduler, "a partition"))
             .limit(config.partitionCount())
@@ -77,17 +89,45 @@ public final class PartitionClient {
   CompletableFuture<ShardResult> readShard(int partition, ShardQuery query, long timestamp) {
     checkTaken(timestamp);
     ShardResult local =
-        PartitionRequests.readsManyRows(query) || query.hasSoleLockHolder()
-            ? null
-            : replicas.readShard(partition, query, timestamp);
-    return local != null
-        ? CompletableFuture.completedFuture(local)
-        : read(partition, timestamp, PartitionRequest.newBuilder().setReadShard(query))
-            .thenApply(
-                response -> {
-                  replicas.recordResult(partition, query, timestamp, response.getShard());
-                  return response.getShard();
-                });
+        query.hasSoleLockHolder() ? null : replicas.readShard(partition, query, timestamp);
+    if (local != null) {
+      return CompletableFuture.completedFuture(local);
+    }
+    return query.getGet().getNamesCount() == 1 && !query.hasSoleLockHolder()
+        ? joinLookup(new Lookup(partition, query, timestamp))
+        : askLeader(partition, query, timestamp);
+  }
+
+  /** The writers of a new directory resolve it together, and its parent has just been written. */
+  private CompletableFuture<ShardResult> joinLookup(Lookup lookup) {
+    var result = new CompletableFuture<ShardResult>();
+    CompletableFuture<ShardResult> running = runningLookups.putIfAbsent(lookup, result);
+    if (running != null) {
+      return running;
+    }
+    Futures.forward(
+        Futures.call(() -> askLeader(lookup.partition(), lookup.query(), lookup.timestamp()))
+            .whenComplete((answer, failure) -> runningLookups.remove(lookup)),
+        result);
+    return result;
+  }
+
+  private CompletableFuture<ShardResult> askLeader(
+      int partition, ShardQuery query, long timestamp) {
+    return read(partition, timestamp, PartitionRequest.newBuilder().setReadShard(query))
+        .thenApply(
+            response -> {
+              replicas.recordResult(partition, query, timestamp, response.getShard());
+              return response.getShard();
+            });
+  }
+
+  private CompletableFuture<PartitionProgress> requestProgress(int partition) {
+    return read(
+            partition,
+            timestamps.getLatestTimestamp(),
+            PartitionRequest.newBuilder().setGetProgress(true))
+        .thenApply(PeerResponse::getProgress);
   }
 
   /**

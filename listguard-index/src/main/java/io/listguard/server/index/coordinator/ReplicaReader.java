@@ -2,11 +2,14 @@ package io.listguard.server.index.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.listguard.protocol.RequestException;
+import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
 import io.listguard.server.index.common.ValidInterval;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.index.proto.PartitionProgress;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
@@ -18,15 +21,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers small reads of unchanged shards without a message: a header on any node, and slots from
- * this node's replica.
+ * Answers small reads of unchanged shards without a message: a header on any node, and slots or the
+ * scan of a small shard from this node's replica.
  *
  * <p>Invariant: a shard that its leader described as of one timestamp is the same at a later one,
  * unless the write feed names it in between. A replica has that state once it has applied the log
- * index that came with the description.
+ * index that came with the description. A {@link PartitionProgress} describes all shards of its
+ * partition at once.
  */
 final class ReplicaReader {
   private static final int MAX_SHARD_COUNT = 250_000;
+
+  /** A larger scan would delay the caller's event loop. */
+  private static final int MAX_SCANNED_SLOT_COUNT = 256;
 
   private record Shard(long directoryHashKey, int partition) {}
 
@@ -63,10 +70,16 @@ final class ReplicaReader {
   private final TimestampSource timestamps;
   private final PeerTransport transport;
   private final ReplicaSlots slots;
+  private final ReplicaProgress progress;
   private final Cache<Shard, Validation> validations =
       Caffeine.newBuilder().maximumSize(MAX_SHARD_COUNT).executor(Runnable::run).build();
 
-  ReplicaReader(TimestampSource timestamps, PeerTransport transport, ReplicaSlots slots) {
+  ReplicaReader(
+      TimestampSource timestamps,
+      PeerTransport transport,
+      ReplicaSlots slots,
+      ReplicaProgress progress) {
+    this.progress = progress;
     this.slots = slots;
     this.timestamps = timestamps;
     this.transport = transport;
@@ -89,29 +102,86 @@ final class ReplicaReader {
     }
   }
 
-  /** Returns the leader's result of a query without a scan, or null if the leader must answer. */
+  /** Returns the leader's result, or null if the leader must answer. */
   @Nullable ShardResult readShard(int partition, ShardQuery query, long timestamp) {
     Validation validation = findValidation(query.getDirectoryId(), partition, timestamp);
-    if (validation == null) {
+    if (validation != null && !isAnswerable(validation.header, query, timestamp)) {
       return null;
     }
-    ShardHeader header = validation.header;
-    // Only the leader corrects a layout, since the header of a dropped shard expires.
-    if (ShardRows.getEpoch(header, timestamp) != query.getEpoch()
-        || (query.hasChangedSince() && header.getLastChangeTimestamp() > query.getChangedSince())) {
-      return null;
-    }
-    if (query.getGet().getNamesCount() == 0) {
-      return ShardResult.newBuilder().setHeader(header).build();
-    }
-    ReplicaRows rows = transport.findLocalRows(partition).orElse(null);
     try {
-      return rows == null || rows.getAppliedIndex() < validation.logIndex
-          ? null
-          : readSlots(partition, rows, validation, query, timestamp);
+      return validation == null || query.hasScan()
+          ? runQuery(partition, validation, query, timestamp)
+          : readValidatedSlots(partition, validation, query, timestamp);
     } catch (IllegalStateException closed) {
       return null;
     }
+  }
+
+  /** Only the leader corrects a layout, since the header of a dropped shard expires. */
+  private static boolean isAnswerable(ShardHeader header, ShardQuery query, long timestamp) {
+    return ShardRows.getEpoch(header, timestamp) == query.getEpoch()
+        && !header.getDropped()
+        && header.getLastChangeTimestamp()
+            <= (query.hasChangedSince() ? Math.min(query.getChangedSince(), timestamp) : timestamp)
+        && (!PartitionRequests.readsManyRows(query)
+            || (query.hasScan() && header.getSlotCount() <= MAX_SCANNED_SLOT_COUNT));
+  }
+
+  /**
+   * Runs {@code query} on this node's replica, if that has the shard's writes up to {@code
+   * timestamp}.
+   */
+  private @Nullable ShardResult runQuery(
+      int partition, @Nullable Validation validation, ShardQuery query, long timestamp) {
+    ReplicaRows rows = transport.findLocalRows(partition).orElse(null);
+    if (rows == null) {
+      return null;
+    }
+    long appliedIndex = rows.getAppliedIndex();
+    boolean complete =
+        validation == null
+            ? hasAllWrites(partition, query.getDirectoryId(), appliedIndex, timestamp)
+            : validation.logIndex <= appliedIndex;
+    if (!complete
+        || !isAnswerable(ShardRows.readHeader(rows, query.getDirectoryId()), query, timestamp)) {
+      return null;
+    }
+    try {
+      ShardResult result =
+          slots.runQuery(partition, rows, query, timestamp).toBuilder()
+              .setCompleteLogIndex(appliedIndex)
+              .build();
+      if (validation == null) {
+        recordResult(partition, query, timestamp, result);
+      }
+      return ShardRows.getEpoch(result.getHeader(), timestamp) == query.getEpoch() ? result : null;
+    } catch (RequestException expired) {
+      return null;
+    }
+  }
+
+  private boolean hasAllWrites(int partition, long directoryId, long appliedIndex, long timestamp) {
+    PartitionProgress applied = progress.findApplied(partition, appliedIndex);
+    if (applied != null
+        && (timestamp <= applied.getTimestamp()
+            || timestamps
+                .getLastWrites()
+                .isShardUnwritten(directoryId, partition, applied.getTimestamp()))) {
+      return true;
+    }
+    progress.refreshProgress(partition);
+    return false;
+  }
+
+  private @Nullable ShardResult readValidatedSlots(
+      int partition, Validation validation, ShardQuery query, long timestamp) {
+    if (query.getGet().getNamesCount() == 0) {
+      return ShardResult.newBuilder().setHeader(validation.header).build();
+    }
+    ReplicaRows rows = transport.findLocalRows(partition).orElse(null);
+    return rows == null || rows.getAppliedIndex() < validation.logIndex
+        ? null
+        : readSlots(partition, rows, validation, query, timestamp);
   }
 
   private @Nullable Validation findValidation(long directoryId, int partition, long timestamp) {

@@ -21,6 +21,7 @@ import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.DirectoryQueries;
+import io.listguard.server.index.proto.PartitionProgress;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
@@ -176,6 +177,7 @@ public final class PartitionLeader {
             false,
             () -> PeerResponse.newBuilder().setTimestamp(oldest).build());
       }
+      case GET_PROGRESS -> readProgress(timestamp);
       case RENEW_LOCKS -> {
         locks.renewLocks(request.getRenewLocks(), scheduler.nanoTime());
         yield CompletableFuture.completedFuture(PeerResponse.getDefaultInstance());
@@ -203,6 +205,21 @@ public final class PartitionLeader {
                 .thenComposeAsync(
                     unused -> writer.write(update, background, planner),
                     scheduler.getCallerExecutor()));
+  }
+
+  /** A prepared transaction commits after its start timestamp. */
+  private CompletableFuture<PeerResponse> readProgress(long timestamp) {
+    var progress =
+        PartitionProgress.newBuilder()
+            .setTimestamp(Math.min(timestamp, locks.getOldestStartTimestamp()));
+    CompletableFuture<Void> runningBatch = writer.awaitBatch();
+    return readAfter(
+        runningBatch,
+        /* expensive= */ false,
+        () ->
+            PeerResponse.newBuilder()
+                .setProgress(progress.setLogIndex(leadership.getRows().getAppliedIndex()))
+                .build());
   }
 
   private boolean servesTerm(long requestTerm) {

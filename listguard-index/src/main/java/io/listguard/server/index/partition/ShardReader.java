@@ -38,7 +38,7 @@ import java.util.function.LongSupplier;
  * history before the horizon and the pin. Write batches are atomic, so every write seen in a slot
  * is found in the history, or the horizon shows that its record may be gone.
  */
-final class ShardReader {
+public final class ShardReader {
   /** With more changes than this, a rescan is cheaper than the change list. */
   private static final int MAX_CHANGE_COUNT = 10_000;
 
@@ -63,7 +63,8 @@ final class ShardReader {
     this.timestamp = timestamp;
   }
 
-  static ShardResult read(SlotStore store, LongSupplier horizon, ShardQuery query, long timestamp) {
+  public static ShardResult read(
+      SlotStore store, LongSupplier horizon, ShardQuery query, long timestamp) {
     return new ShardReader(store, horizon, query, timestamp).buildResult();
   }
 

@@ -1,6 +1,8 @@
 package io.listguard.server.index.slots;
 
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.storage.RowReader;
@@ -214,11 +216,27 @@ final class ShardView {
 
   void scanSlots(boolean tombstones, byte[] startAfter, Predicate<PackedSlot> visitor) {
     var merge = new ScanMerge(tombstones, startAfter, visitor);
-    if ((tombstones ? tombstoneBlocks : entryBlocks) != null) {
+    BlockCache blocks = tombstones ? tombstoneBlocks : entryBlocks;
+    SlotBlock onlyBlock =
+        blocks != null && blocks.storedCount == 1 ? findOnlyBlock(tombstones) : null;
+    if (onlyBlock != null) {
+      merge.visitBlock(onlyBlock);
+    } else if (blocks != null) {
       byte[] firstName = Arrays.copyOf(startAfter, startAfter.length + 1);
       SlotBlock.scanBlocks(rows, tombstones, directoryId, firstName, merge::visitBlock);
     }
     merge.visitPendingBefore(SlotBlock.NO_UPPER_BOUND);
+  }
+
+  /**
+   * Two point reads cost less than a seek. Returns null if a write-back may have split the block.
+   */
+  private @Nullable SlotBlock findOnlyBlock(boolean tombstones) {
+    ByteString value =
+        rows.get(SlotBlock.getKey(tombstones, directoryId, SlotBlock.NO_UPPER_BOUND));
+    return value != null && hasBlocksOf(ShardRows.readHeader(rows, directoryId))
+        ? new SlotBlock(SlotBlock.NO_UPPER_BOUND, value.toByteArray())
+        : null;
   }
 
   /** Interleaves the delta with the blocks that a scan passes to it. */

@@ -32,6 +32,7 @@ class ReplicaReadPropertiesTest {
   private SimulatedScheduler world;
   private int readCount;
   private int immediateReadCount;
+  private int immediateScanCount;
   private int writeCount;
 
   static IntStream getSeeds() {
@@ -52,6 +53,10 @@ class ReplicaReadPropertiesTest {
         recordViolation(
             reader.takeTimestamp().thenCompose(timestamp -> checkSlot(reader, timestamp)));
       }
+      recordViolation(
+          reader
+              .takeTimestamp()
+              .thenCompose(timestamp -> checkScan(reader.getDirectories(), timestamp)));
       if (random.nextInt(3) == 0) {
         Index writer = cluster.getRandomNode().services();
         recordViolation(
@@ -66,6 +71,7 @@ class ReplicaReadPropertiesTest {
 
     assertThat(violations).isEmpty();
     assertThat(writeCount).isGreaterThan(100);
+    assertThat(immediateScanCount).isGreaterThan(100);
     assertThat(immediateReadCount).isGreaterThan(Math.max(1000, readCount / 2));
   }
 
@@ -110,6 +116,24 @@ class ReplicaReadPropertiesTest {
     return world
         .sleep(Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(20) : 0))
         .thenCompose(unused -> compareReads(index.getDirectories(), chooseSlot(), timestamp));
+  }
+
+  /** Only a leader answers a query of all names. */
+  private CompletableFuture<Void> checkScan(DirectoryReader reader, long timestamp) {
+    long directoryId = chooseSlot().directoryId();
+    CompletableFuture<DirectoryRead> scan =
+        reader.scanPage(directoryId, /* tombstones= */ false, "", /* limit= */ 1000, timestamp);
+    immediateScanCount += scan.isDone() ? 1 : 0;
+    List<String> names =
+        IntStream.range(0, 3 * NAME_COUNT).mapToObj(index -> "name-" + index / 3).toList();
+    return scan.thenAcceptBoth(
+        reader.getSlots(directoryId, names, timestamp, timestamp),
+        (actual, expected) ->
+            assertThat(actual.slots())
+                .isEqualTo(
+                    expected.slots().stream()
+                        .filter(named -> named.getSlot().hasEntry())
+                        .toList()));
   }
 
   private CompletableFuture<Void> compareReads(
