@@ -191,7 +191,7 @@ class FileSystemIT {
     createFile(fileSystem, toPath("1299/é x"), false, new byte[3]);
     touch(fileSystem, toPath("1150-file"));
 
-    for (String pattern : List.of("*/*", "1?[0-8]?/1*")) {
+    for (String pattern : List.of("*/*", "1?[0-8]?/1*", "*/*/*", "100[01]/*/1*")) {
       assertThat(describeGlob(fileSystem, toPath(pattern)))
           .as(pattern)
           .isEqualTo(describeGlob(new FilterFileSystem(fileSystem), toPath(pattern)));

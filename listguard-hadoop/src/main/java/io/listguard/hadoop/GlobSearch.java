@@ -5,21 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import io.listguard.client.listing.SiblingLister;
 import io.listguard.hadoop.common.HadoopErrors;
 import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -41,8 +40,6 @@ record GlobSearch(
   /** Two groups are in flight, so that the index serves one while the caller decodes the other. */
   private static final int READS_PER_GROUP = 128;
 
-  private static final int MAX_CONCURRENT_PARENTS = 32;
-
   private static final Pattern SINGLE_STAR = Pattern.compile("[\\w.=-]*\\*[\\w.=-]*");
 
   /** Returns the sorted matches, or null if there are none and {@code pattern} is a plain path. */
@@ -55,18 +52,22 @@ record GlobSearch(
           fileSystem.toClientPath(new Path(alternative.isEmpty() ? "." : alternative));
       List<Path> paths = List.of(fileSystem.makeQualified(new Path("/")));
       List<FileStatus> listed = null;
-      Iterator<String> components = Splitter.on('/').omitEmptyStrings().split(absolute).iterator();
-      while (components.hasNext()) {
-        String component = components.next();
+      Map<String, List<ListingEntry>> prefetched = new HashMap<>();
+      List<String> components = Splitter.on('/').omitEmptyStrings().splitToList(absolute);
+      for (int index = 0; index < components.size(); index++) {
+        String component = components.get(index);
         var glob = new GlobFilter(component);
         if (glob.hasPattern()) {
           hasWildcard = true;
-          boolean matchesFiles = !components.hasNext();
+          boolean matchesFiles = index == components.size() - 1;
+          prefetchSiblings(
+              paths, countWildcardLevels(components.subList(index, components.size())), prefetched);
           PathFilter names =
               SINGLE_STAR.matcher(component).matches() ? createAffixFilter(component) : glob;
           listed =
               listChildren(
                   paths,
+                  prefetched,
                   child ->
                       names.accept(child.getPath())
                           && (child.isDirectory()
@@ -110,17 +111,50 @@ record GlobSearch(
     };
   }
 
-  private List<FileStatus> listChildren(List<Path> paths, Predicate<FileStatus> filter)
+  /** Returns how many of the first {@code components} have a wildcard. */
+  private static int countWildcardLevels(List<String> components) throws IOException {
+    int count = 0;
+    while (count < components.size() && new GlobFilter(components.get(count)).hasPattern()) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Adds to {@code prefetched} the children of large groups of siblings, by client path. */
+  private void prefetchSiblings(
+      List<Path> paths, int levelCount, Map<String, List<ListingEntry>> prefetched)
+      throws IOException {
+    List<String> unread = new ArrayList<>();
+    for (Path path : paths) {
+      String clientPath = fileSystem.toClientPath(path);
+      if (!prefetched.containsKey(clientPath)) {
+        unread.add(clientPath);
+      }
+    }
+    SiblingLister.PageReader reader =
+        (path, options) -> {
+          statistics.incrementReadOps(1);
+          return fileSystem.getClient().listPageAsync(path, options);
+        };
+    HadoopErrors.awaitIfFound(SiblingLister.listSiblings(reader, unread, levelCount), "/")
+        .ifPresent(prefetched::putAll);
+  }
+
+  private List<FileStatus> listChildren(
+      List<Path> paths, Map<String, List<ListingEntry>> prefetched, Predicate<FileStatus> filter)
       throws IOException {
     List<FileStatus> children = new ArrayList<>();
+    List<Path> unread = new ArrayList<>();
+    for (Path path : paths) {
+      List<ListingEntry> entries = prefetched.remove(fileSystem.toClientPath(path));
+      if (entries == null) {
+        unread.add(path);
+      } else {
+        statuses.createStatuses(path, entries).stream().filter(filter).forEach(children::add);
+      }
+    }
     readExistingPaths(
-        listSiblings(
-            paths,
-            child -> {
-              if (filter.test(child)) {
-                children.add(child);
-              }
-            }),
+        unread,
         fileSystem.getClient()::listAsync,
         (path, listing) -> {
           if (!listing.isFile()) {
@@ -129,53 +163,6 @@ record GlobSearch(
           }
         });
     return children;
-  }
-
-  /** Lists large groups of siblings together, and returns the paths that remain to be listed. */
-  private List<Path> listSiblings(List<Path> paths, Consumer<FileStatus> visitor)
-      throws IOException {
-    if (paths.size() < SiblingLister.MIN_DIRECTORY_COUNT) {
-      return paths;
-    }
-    List<Path> remaining = new ArrayList<>();
-    Map<Path, List<Path>> groups = new LinkedHashMap<>();
-    paths.forEach(
-        path -> groups.computeIfAbsent(path.getParent(), unused -> new ArrayList<>()).add(path));
-    List<List<Path>> largeGroups = new ArrayList<>();
-    for (List<Path> group : groups.values()) {
-      if (group.size() < SiblingLister.MIN_DIRECTORY_COUNT || group.get(0).isRoot()) {
-        remaining.addAll(group);
-      } else {
-        largeGroups.add(group);
-      }
-    }
-    for (List<List<Path>> concurrent : Lists.partition(largeGroups, MAX_CONCURRENT_PARENTS)) {
-      List<CompletableFuture<Map<String, List<ListingEntry>>>> listings = new ArrayList<>();
-      for (List<Path> group : concurrent) {
-        listings.add(
-            new SiblingLister(
-                    fileSystem.getClient(),
-                    fileSystem.toClientPath(group.get(0).getParent()),
-                    Set.copyOf(Lists.transform(group, Path::getName)))
-                .listSiblings());
-      }
-      statistics.incrementReadOps(concurrent.size());
-      for (int i = 0; i < concurrent.size(); i++) {
-        List<Path> group = concurrent.get(i);
-        Map<String, List<ListingEntry>> childrenByName =
-            HadoopErrors.awaitIfFound(listings.get(i), group.get(0).toUri().getPath())
-                .orElse(Map.of());
-        for (Path path : group) {
-          List<ListingEntry> children = childrenByName.get(path.getName());
-          if (children == null) {
-            remaining.add(path);
-          } else {
-            statuses.createStatuses(path, children).forEach(visitor);
-          }
-        }
-      }
-    }
-    return remaining;
   }
 
   private List<FileStatus> lookUpPaths(List<Path> paths) throws IOException {

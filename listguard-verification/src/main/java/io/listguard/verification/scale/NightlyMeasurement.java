@@ -153,6 +153,9 @@ record NightlyMeasurement(
     if (!name.equals("listing_pair") && !name.equals("query")) {
       figures.put(name + "s_per_second", result.getCompletedCount() / seconds);
     }
+    if (result.droppedCount() > 0) {
+      figures.put(name + "_dropped_count", result.droppedCount());
+    }
     if (!CLASSIFIED_STREAMS.contains(name)) {
       figures.put(name + "_p99_ms", result.getP99Millis());
       figures.put(name + "_max_ms", result.latencyMicros().getMaxValue() / 1e3);

@@ -2,16 +2,24 @@ package io.listguard.verification.scale;
 
 import static io.listguard.simulator.GeneratedObjects.BUCKETS_PER_DAY;
 
+import com.google.common.collect.Lists;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
+import io.listguard.client.listing.SiblingLister;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.protocol.listing.ListingEntry;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -20,7 +28,8 @@ import java.util.stream.IntStream;
 
 /**
  * Checked listings of partitioned tables. A query reads a whole day, small region or large region,
- * alternately by one recursive listing or, as Hadoop's glob does, by one listing of each directory.
+ * alternately by one recursive listing or level by level, with the {@link SiblingLister} of
+ * Hadoop's glob.
  */
 final class PartitionQueries {
   /** As in {@code globStatus} of the Hadoop file system. */
@@ -116,11 +125,16 @@ final class PartitionQueries {
                     Timeline.Interval.since(startNanos)));
   }
 
+  private record Bucket(TablePartition partition, int index, String path) {}
+
+  private record Children(List<ListingEntry> entries, Timeline.Interval read) {}
+
   /** One query of one client, whose cache is cleared afterwards. */
   final class Query {
     private final ListGuardClient client;
     private final boolean recursive;
     private final long scheduledNanos;
+    private final Map<String, Children> prefetched = new ConcurrentHashMap<>();
     private final ConcurrencyLimiter limiter =
         new ConcurrencyLimiter(context.getClientLoops().chooseLoop(), GLOB_CONCURRENCY);
 
@@ -138,7 +152,7 @@ final class PartitionQueries {
               name,
               100,
               (snapshot, read) -> partition.checkSnapshot(snapshot.findPartition(name), read))
-          : globPartition(partition).thenRun(() -> recordLatency(100));
+          : globPartitions(List.of(partition)).thenRun(() -> recordLatency(100));
     }
 
     CompletableFuture<Void> readRegion(TableRegion region, int sizeClass) {
@@ -151,9 +165,10 @@ final class PartitionQueries {
               listing -> {
                 Set<String> names = TableRegion.readDirectoryNames(listing);
                 region.checkPartitionNames(names, Timeline.Interval.since(startNanos));
-                return Futures.runAll(
-                    names,
-                    name -> globPartition(Objects.requireNonNull(region.partitions().get(name))));
+                return globPartitions(
+                    names.stream()
+                        .map(name -> Objects.requireNonNull(region.partitions().get(name)))
+                        .toList());
               })
           .thenRun(() -> recordLatency(sizeClass));
     }
@@ -188,24 +203,82 @@ final class PartitionQueries {
               context.getScheduler());
     }
 
-    private CompletableFuture<Void> globPartition(TablePartition partition) {
-      return limitListing(partition.path(), () -> listPartition(client, partition))
+    /** Reads the last two levels of a glob for all files. */
+    private CompletableFuture<Void> globPartitions(List<TablePartition> partitions) {
+      return prefetchSiblings(
+              Lists.transform(partitions, TablePartition::path), /* levelCount= */ 2)
+          .thenCompose(unused -> Futures.mapAll(partitions, this::readBuckets))
           .thenCompose(
-              names ->
-                  Futures.runAll(
-                      IntStream.range(0, BUCKETS_PER_DAY)
-                          .filter(
-                              bucket ->
-                                  names.isPresent()
-                                      && names
-                                          .get()
-                                          .contains(TablePartition.BUCKET_NAMES.get(bucket)))
-                          .boxed()
-                          .toList(),
-                      bucket ->
-                          limitListing(
-                              partition.getBucketPath(bucket),
-                              () -> listBucket(client, partition, bucket))));
+              lists -> {
+                List<Bucket> buckets = lists.stream().flatMap(List::stream).toList();
+                return prefetchSiblings(Lists.transform(buckets, Bucket::path), /* levelCount= */ 1)
+                    .thenCompose(unused -> Futures.runAll(buckets, this::checkBucket));
+              });
+    }
+
+    private CompletableFuture<Void> prefetchSiblings(List<String> paths, int levelCount) {
+      long startNanos = System.nanoTime();
+      // The lister would hide a failed page, and no call of the profile may fail.
+      Queue<CompletableFuture<Void>> pages = new ConcurrentLinkedQueue<>();
+      return SiblingLister.listSiblings(
+              (path, options) -> {
+                CompletableFuture<Listing> page = client.listPageAsync(path, options);
+                pages.add(
+                    ClientPool.toOptional(page).thenRun(() -> client.clearListingCache(path)));
+                return page;
+              },
+              paths.stream().filter(path -> !prefetched.containsKey(path)).toList(),
+              levelCount)
+          .thenAccept(
+              childrenByPath -> {
+                Timeline.Interval read = Timeline.Interval.since(startNanos);
+                childrenByPath.forEach(
+                    (path, children) -> prefetched.put(path, new Children(children, read)));
+              })
+          .thenCompose(unused -> Futures.runAll(pages, page -> page));
+    }
+
+    private CompletableFuture<List<Bucket>> readBuckets(TablePartition partition) {
+      Children children = prefetched.remove(partition.path());
+      CompletableFuture<Optional<Set<String>>> listed;
+      if (children == null) {
+        listed = limitListing(partition.path(), () -> listPartition(client, partition));
+      } else {
+        Optional<Set<String>> names =
+            Optional.of(TableRegion.readDirectoryNames(children.entries()));
+        partition.checkBucketNames(names, children.read());
+        queriedDirectoryCount.increment();
+        listed = CompletableFuture.completedFuture(names);
+      }
+      return listed.thenApply(
+          names ->
+              IntStream.range(0, BUCKETS_PER_DAY)
+                  .filter(
+                      index ->
+                          names.isPresent()
+                              && names.get().contains(TablePartition.BUCKET_NAMES.get(index)))
+                  .mapToObj(index -> new Bucket(partition, index, partition.getBucketPath(index)))
+                  .toList());
+    }
+
+    private CompletableFuture<Void> checkBucket(Bucket bucket) {
+      Children children = prefetched.remove(bucket.path());
+      if (children == null) {
+        return limitListing(
+            bucket.path(), () -> listBucket(client, bucket.partition(), bucket.index()));
+      }
+      long digest = 0;
+      for (ListingEntry entry : children.entries()) {
+        digest +=
+            ListingDigest.hashEntry(
+                TableRegion.getLastName(entry),
+                entry.isDirectory() ? ListingDigest.DIRECTORY_LENGTH : entry.length());
+      }
+      bucket
+          .partition()
+          .checkBucketDigest(bucket.index(), OptionalLong.of(digest), children.read());
+      queriedDirectoryCount.increment();
+      return CompletableFuture.completedFuture(null);
     }
 
     private <T> CompletableFuture<T> limitListing(

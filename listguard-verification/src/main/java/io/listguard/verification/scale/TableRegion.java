@@ -3,6 +3,7 @@ package io.listguard.verification.scale;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.listguard.client.listing.Listing;
+import io.listguard.protocol.listing.ListingEntry;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,15 +81,19 @@ record TableRegion(String path, Map<String, TablePartition> partitions) {
   }
 
   /** Returns the names in a listing that must have only directories, each once. */
-  static Set<String> readDirectoryNames(Listing listing) {
+  static Set<String> readDirectoryNames(Iterable<ListingEntry> listing) {
     Set<String> names = new HashSet<>();
-    for (var cursor = listing.openCursor(); cursor.advance(); ) {
-      if (!cursor.isDirectory() || !names.add(cursor.getName())) {
+    for (ListingEntry entry : listing) {
+      if (!entry.isDirectory() || !names.add(getLastName(entry))) {
         throw ViolationException.forWrongAnswer(
-            "A listing has the unexpected entry " + cursor.getName());
+            "A listing has the unexpected entry " + entry.name());
       }
     }
     return names;
+  }
+
+  static String getLastName(ListingEntry entry) {
+    return entry.name().substring(entry.name().lastIndexOf('/') + 1);
   }
 
   void checkPartitionNames(Set<String> names, Timeline.Interval read) {
