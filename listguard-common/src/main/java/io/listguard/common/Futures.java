@@ -38,6 +38,17 @@ public final class Futures {
     }
   }
 
+  /**
+   * Calls {@code action} once {@code check} has succeeded. A check that already has adds no stage
+   * to the action's future.
+   */
+  public static <T> CompletableFuture<T> callAfter(
+      CompletableFuture<Void> check, Supplier<CompletableFuture<T>> action) {
+    return check.isDone() && !check.isCompletedExceptionally()
+        ? call(action)
+        : check.thenCompose(unused -> action.get());
+  }
+
   /** Ends a chain. The failure is unwrapped, and an exception from a callback is logged. */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static <T> void addCallback(

@@ -1,11 +1,13 @@
 package io.listguard.protocol;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import io.listguard.protocol.wire.ErrorCode;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Invalid input raises a {@link RequestException} with {@code INVALID_ARGUMENT}.
  */
 public final class NamespacePath {
-  public static final NamespacePath ROOT = new NamespacePath(ImmutableList.of());
+  public static final NamespacePath ROOT = new NamespacePath("/");
 
   /** The top-level name under which ListGuard keeps its own objects. */
   public static final String RESERVED_NAME = ".listguard";
@@ -24,13 +26,16 @@ public final class NamespacePath {
   /** Above {@link #MAX_KEY_BYTES}, because a directory rename can lengthen the paths under it. */
   public static final int MAX_PATH_CHARS = 8192;
 
-  private final ImmutableList<String> names;
+  private static final Splitter NAME_SPLITTER = Splitter.on('/').omitEmptyStrings();
 
-  /** Computed on first use. Racing threads store equal strings. */
-  private @Nullable String text;
+  /** Has no repeated slash, and a trailing one only for the root. */
+  private final String text;
 
-  private NamespacePath(ImmutableList<String> names) {
-    this.names = names;
+  /** Computed on first use, which most requests do not need. Racing threads store equal lists. */
+  private @Nullable ImmutableList<String> names;
+
+  private NamespacePath(String text) {
+    this.text = text;
   }
 
   /** Parses an absolute path. Repeated and trailing slashes are ignored. */
@@ -41,23 +46,18 @@ public final class NamespacePath {
     if (path.length() > MAX_PATH_CHARS) {
       throw createError(path, "it is longer than " + MAX_PATH_CHARS + " characters");
     }
-    ImmutableList.Builder<String> names = ImmutableList.builderWithExpectedSize(8);
     int depth = 0;
     boolean isCanonical = true;
     for (int start = 1, end; start <= path.length(); start = end + 1) {
-      end = path.indexOf('/', start);
-      end = end < 0 ? path.length() : end;
+      end = findNameEnd(path, start);
       if (end == start) {
         isCanonical = false;
       } else {
-        String name = path.substring(start, end);
-        checkName(path, name, depth++);
-        names.add(name);
+        checkName(path, start, end, /* topLevel= */ depth++ == 0);
       }
     }
-    var parsed = new NamespacePath(names.build());
-    parsed.text = isCanonical ? path : null;
-    return parsed;
+    return new NamespacePath(
+        isCanonical ? path : "/" + String.join("/", NAME_SPLITTER.split(path)));
   }
 
   /** Returns the hash that selects the shard of {@code name}. It is part of the disk format. */
@@ -67,35 +67,45 @@ public final class NamespacePath {
 
   /** Returns whether {@code name} can be a path component below the top level. */
   public static boolean isValidName(String name) {
-    return !name.isEmpty()
-        && !name.equals(".")
-        && !name.equals("..")
-        && hasValidCharacters(name)
-        && (name.length() <= MAX_KEY_BYTES / 3 || Utf8.encodedLength(name) <= MAX_KEY_BYTES);
+    return isValidName(name, 0, name.length());
   }
 
-  private static boolean hasValidCharacters(String name) {
-    for (int i = 0; i < name.length(); ) {
-      int codePoint = name.codePointAt(i);
-      if (codePoint == 0
-          || codePoint == '/'
-          || (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
+  private static boolean isValidName(String path, int start, int end) {
+    int length = end - start;
+    return length > 0
+        && (length > 2 || path.charAt(start) != '.' || path.charAt(end - 1) != '.')
+        && hasValidCharacters(path, start, end)
+        && (length <= MAX_KEY_BYTES / 3
+            || Utf8.encodedLength(path.substring(start, end)) <= MAX_KEY_BYTES);
+  }
+
+  private static boolean hasValidCharacters(String path, int start, int end) {
+    for (int i = start; i < end; i++) {
+      char character = path.charAt(i);
+      if (character == 0 || character == '/') {
         return false;
       }
-      i += Character.charCount(codePoint);
+      if (Character.isSurrogate(character)
+          && !(Character.isHighSurrogate(character)
+              ? i + 1 < end && Character.isLowSurrogate(path.charAt(i + 1))
+              : i > start && Character.isHighSurrogate(path.charAt(i - 1)))) {
+        return false;
+      }
     }
     return true;
   }
 
-  private static void checkName(String path, String name, int depth) {
-    if (!isValidName(name)) {
+  private static void checkName(String path, int start, int end, boolean topLevel) {
+    if (!isValidName(path, start, end)) {
       throw createError(
           path,
           "a name must be 1 to "
               + MAX_KEY_BYTES
               + " bytes of valid Unicode without NUL or '/', and not '.' or '..'");
     }
-    if (depth == 0 && name.equals(RESERVED_NAME)) {
+    if (topLevel
+        && end - start == RESERVED_NAME.length()
+        && path.startsWith(RESERVED_NAME, start)) {
       throw createError(path, "/" + RESERVED_NAME + " is reserved");
     }
   }
@@ -119,39 +129,64 @@ public final class NamespacePath {
   }
 
   public ImmutableList<String> getNames() {
-    return names;
+    ImmutableList<String> result = names;
+    if (result == null) {
+      ImmutableList.Builder<String> builder = ImmutableList.builderWithExpectedSize(8);
+      for (int start = 1, end; start < text.length(); start = end + 1) {
+        end = findNameEnd(text, start);
+        builder.add(text.substring(start, end));
+      }
+      result = builder.build();
+      names = result;
+    }
+    return result;
+  }
+
+  private static int findNameEnd(String text, int start) {
+    int end = text.indexOf('/', start);
+    return end < 0 ? text.length() : end;
   }
 
   public boolean isRoot() {
-    return names.isEmpty();
+    return text.length() == 1;
   }
 
   /** Returns the last name, or an empty string for the root. */
   public String getName() {
-    return isRoot() ? "" : names.get(names.size() - 1);
+    return text.substring(text.lastIndexOf('/') + 1);
   }
 
   public NamespacePath getParent() {
     if (isRoot()) {
       throw createError("/", "the root has no parent");
     }
-    return getAncestor(names.size() - 1);
+    return truncateAt(text.lastIndexOf('/'));
   }
 
   /** Returns the path of the first {@code depth} names. */
   public NamespacePath getAncestor(int depth) {
-    return depth == names.size() ? this : new NamespacePath(names.subList(0, depth));
+    int end = 0;
+    for (int i = 0; i < depth; i++) {
+      Objects.checkIndex(end + 1, text.length());
+      end = findNameEnd(text, end + 1);
+    }
+    return end == text.length() ? this : truncateAt(end);
+  }
+
+  private NamespacePath truncateAt(int end) {
+    return end == 0 ? ROOT : new NamespacePath(text.substring(0, end));
   }
 
   public NamespacePath resolve(String name) {
-    checkName(name, name, names.size());
-    return new NamespacePath(ImmutableList.<String>builder().addAll(names).add(name).build());
+    checkName(name, 0, name.length(), /* topLevel= */ isRoot());
+    return new NamespacePath(isRoot() ? "/" + name : text + "/" + name);
   }
 
   /** Returns whether this path is {@code ancestor} or is under it. */
   public boolean startsWith(NamespacePath ancestor) {
-    int depth = ancestor.names.size();
-    return depth <= names.size() && names.subList(0, depth).equals(ancestor.names);
+    int length = ancestor.text.length();
+    return text.startsWith(ancestor.text)
+        && (ancestor.isRoot() || length == text.length() || text.charAt(length) == '/');
   }
 
   /** Returns the natural key of a file at this path, such as {@code a/b}. */
@@ -166,21 +201,16 @@ public final class NamespacePath {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof NamespacePath path && names.equals(path.names);
+    return other instanceof NamespacePath path && text.equals(path.text);
   }
 
   @Override
   public int hashCode() {
-    return names.hashCode();
+    return text.hashCode();
   }
 
   @Override
   public String toString() {
-    String result = text;
-    if (result == null) {
-      result = "/" + String.join("/", names);
-      text = result;
-    }
-    return result;
+    return text;
   }
 }

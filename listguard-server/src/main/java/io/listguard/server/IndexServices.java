@@ -1,5 +1,6 @@
 package io.listguard.server;
 
+import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ObjectStore;
@@ -199,9 +200,8 @@ public final class IndexServices implements AutoCloseable {
 
   private CompletableFuture<RpcMessage<Response>> dispatchRequest(
       Principal principal, RpcMessage<Request> message) {
-    return reconciler
-        .checkBucketOwnership()
-        .thenCompose(unused -> callService(principal, message.message()));
+    return Futures.callAfter(
+        reconciler.checkBucketOwnership(), () -> callService(principal, message.message()));
   }
 
   private CompletableFuture<RpcMessage<Response>> callService(
@@ -216,15 +216,14 @@ public final class IndexServices implements AutoCloseable {
       case RESOLVE -> resolveDirectory(request.getResolve());
       case MUTATION ->
           toReply(
-              reconciler
-                  .checkStoreClock()
-                  .thenCompose(
-                      unused ->
-                          namespace.commitMutation(
-                              request.getMutation(),
-                              principal.getTokenId(),
-                              request.hasS3Client(),
-                              AdmissionControl.getWaitTimeout(request))),
+              Futures.callAfter(
+                  reconciler.checkStoreClock(),
+                  () ->
+                      namespace.commitMutation(
+                          request.getMutation(),
+                          principal.getTokenId(),
+                          request.hasS3Client(),
+                          AdmissionControl.getWaitTimeout(request))),
               Response.Builder::setMutation);
       case LIST ->
           listings

@@ -1,5 +1,6 @@
 package io.listguard.server.admin;
 
+import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ErrorCode;
@@ -42,8 +43,7 @@ public record AccessControl(TokenRegistry tokens, RequestHandler next) implement
               .thenRun(() -> Rights.checkGateway(principal))
               .thenCompose(unused -> checkAccess(s3Client, request.message()));
     }
-    return access
-        .thenCompose(unused -> next.handle(principal, request))
+    return Futures.callAfter(access, () -> next.handle(principal, request))
         .thenApply(
             reply -> {
               Rights.checkResponse(principal, request.message(), reply.message());

@@ -40,13 +40,24 @@ public record IndexedDirectory(
 
   /** Returns the subdirectory whose entry at {@code name} is {@code child}. */
   public IndexedDirectory resolveChild(String name, Entry child) {
+    return resolveChild(path.resolve(name), child);
+  }
+
+  IndexedDirectory resolveChild(NamespacePath childPath, Entry child) {
     DirectoryEntry directory = child.getDirectory();
     return new IndexedDirectory(
-        path.resolve(name),
+        childPath,
         child,
-        ImmutableList.<Long>builder().addAll(pathIds).add(directory.getDirectoryId()).build(),
+        appendElement(pathIds, directory.getDirectoryId()),
         pathToken + directory.getRenameToken(),
-        ImmutableList.<DirectoryEntry>builder().addAll(pathEntries).add(directory).build());
+        appendElement(pathEntries, directory));
+  }
+
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return ImmutableList.<T>builderWithExpectedSize(list.size() + 1)
+        .addAll(list)
+        .add(element)
+        .build();
   }
 
   /**

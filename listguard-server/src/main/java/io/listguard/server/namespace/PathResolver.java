@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
@@ -22,23 +23,44 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps paths to directories and back.
  *
  * <p>Invariant: a cached directory entry is used at timestamp T only if it was written by T and the
  * move log shows that it has not been renamed or deleted since it was read. Other slots are in a
- * {@link SlotCache}.
+ * {@link SlotCache}. The same holds for each entry of a cached parent path, which saves a walk the
+ * lookup of every name but the last.
  */
 public final class PathResolver {
   private static final int MAX_CACHED_DIRECTORIES = 250_000;
 
-  private record CachedSlot(Slot slot, long directoryId, ValidInterval validity) {}
+  private static final int MAX_PARENT_BYTES = 16 << 20;
+  private static final int BYTES_PER_PARENT = 300;
+  private static final int BYTES_PER_PARENT_NAME = 100;
+
+  private record CachedSlot(Slot slot, List<Long> directoryIds, ValidInterval validity) {}
+
+  private record CachedParent(IndexedDirectory directory, ValidInterval validity) {
+    int estimateBytes() {
+      return BYTES_PER_PARENT
+          + directory.pathIds().size() * BYTES_PER_PARENT_NAME
+          + directory.path().toString().length() * Character.BYTES;
+    }
+  }
 
   private final Index index;
   private final SlotCache otherSlots;
   private final Cache<SlotKey, CachedSlot> cache =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_DIRECTORIES).executor(Runnable::run).build();
+
+  private final Cache<NamespacePath, CachedParent> parents =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_PARENT_BYTES)
+          .weigher((NamespacePath path, CachedParent parent) -> parent.estimateBytes())
+          .executor(Runnable::run)
+          .build();
 
   PathResolver(Index index) {
     this.index = index;
@@ -46,15 +68,93 @@ public final class PathResolver {
   }
 
   public CompletableFuture<Location> locate(NamespacePath path, long timestamp) {
-    return new Walk(path, timestamp).advance();
+    CachedParent parent = path.isRoot() ? null : parents.getIfPresent(path.getParent());
+    return parent != null && isCurrent(parent.validity(), parent.directory().pathIds(), timestamp)
+        ? locateChild(path, parent.directory(), timestamp)
+        : new Walk(path, timestamp).advance();
   }
 
+  private boolean isCurrent(ValidInterval validity, List<Long> directoryIds, long timestamp) {
+    // The move log is complete only up to the latest timestamp.
+    return validity.getStart() <= timestamp
+        && timestamp <= index.getLatestTimestamp()
+        && validity.extendTo(timestamp, since -> areUnmoved(directoryIds, since));
+  }
+
+  private boolean areUnmoved(List<Long> directoryIds, long since) {
+    for (int i = 0; i < directoryIds.size(); i++) {
+      if (!index.isUnmoved(directoryIds.get(i), since)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private CompletableFuture<Location> locateChild(
+      NamespacePath path, IndexedDirectory parent, long timestamp) {
+    var position = new Position(parent, path.getName());
+    return readSlot(position.toSlotKey(), timestamp)
+        .thenApply(
+            read ->
+                read.slot().getEntry().hasDirectory()
+                    ? new Location.Directory(parent.resolveChild(path, read.slot().getEntry()))
+                    : toLocation(position, read, List.of(position.name())));
+  }
+
+  private CompletableFuture<SlotCache.CachedRead> readSlot(SlotKey key, long timestamp) {
+    SlotCache.CachedRead known = findSlot(key, timestamp);
+    return known != null ? CompletableFuture.completedFuture(known) : loadSlot(key, timestamp);
+  }
+
+  private SlotCache.@Nullable CachedRead findSlot(SlotKey key, long timestamp) {
+    CachedSlot cached = cache.getIfPresent(key);
+    return cached != null && isCurrent(cached.validity(), cached.directoryIds(), timestamp)
+        ? new SlotCache.CachedRead(cached.slot(), /* merged= */ false)
+        : otherSlots.findSlot(key, timestamp);
+  }
+
+  private CompletableFuture<SlotCache.CachedRead> loadSlot(SlotKey key, long timestamp) {
+    return index
+        .getDirectories()
+        .getSlots(key.directoryId(), List.of(key.name()), timestamp, timestamp)
+        .thenApply(
+            read -> {
+              Slot slot = read.slots().get(0).getSlot();
+              if (slot.getEntry().hasDirectory()) {
+                cache.put(
+                    key,
+                    new CachedSlot(
+                        slot,
+                        List.of(slot.getEntry().getDirectory().getDirectoryId()),
+                        new ValidInterval(slot.getVersion(), timestamp)));
+              } else {
+                otherSlots.addSlot(key, slot, read.merged(), timestamp);
+              }
+              return new SlotCache.CachedRead(slot, read.merged());
+            });
+  }
+
+  /** {@code read} has no directory, and {@code remaining} starts with the name of its slot. */
+  private static Location toLocation(
+      Position position, SlotCache.CachedRead read, List<String> remaining) {
+    Slot slot = read.slot();
+    if (slot.hasEntry()) {
+      return remaining.size() == 1 ? new Location.File(position, slot) : new Location.Absent(true);
+    }
+    return read.merged() && !slot.hasTombstone()
+        ? new Location.Unindexed(
+            position, position.parent().getBackingPrefix() + String.join("/", remaining))
+        : new Location.Absent(false);
+  }
+
+  /** Resolves a path name by name, and caches its parent. */
   private final class Walk {
     private final NamespacePath path;
     private final long timestamp;
     private final List<Long> pathIds = new ArrayList<>();
     private Entry entry = IndexedDirectory.ROOT.entry();
     private long pathToken;
+    private long lastVersion;
     private final List<DirectoryEntry> pathEntries = new ArrayList<>();
 
     Walk(NamespacePath path, long timestamp) {
@@ -63,79 +163,54 @@ public final class PathResolver {
     }
 
     CompletableFuture<Location> advance() {
-      while (pathIds.size() < path.getNames().size()) {
-        var key =
-            new SlotKey(entry.getDirectory().getDirectoryId(), path.getNames().get(pathIds.size()));
-        CachedSlot cached = cache.getIfPresent(key);
-        if (cached == null || !isCurrent(cached)) {
-          return readSlot(key);
+      List<String> names = path.getNames();
+      while (pathIds.size() < names.size() - 1) {
+        var key = new SlotKey(entry.getDirectory().getDirectoryId(), names.get(pathIds.size()));
+        SlotCache.CachedRead known = findSlot(key, timestamp);
+        if (known == null) {
+          return loadSlot(key, timestamp)
+              .thenCompose(read -> descend(read) ? advance() : endWalk(read));
         }
-        descend(cached.slot());
+        if (!descend(known)) {
+          return endWalk(known);
+        }
       }
-      return CompletableFuture.completedFuture(new Location.Directory(getDirectory()));
-    }
-
-    private CompletableFuture<Location> readSlot(SlotKey key) {
-      SlotCache.CachedRead known = otherSlots.findSlot(key, timestamp);
-      if (known != null) {
-        return endWalk(key, known.slot(), known.merged());
+      IndexedDirectory directory = getDirectory();
+      if (pathIds.size() == names.size()) {
+        return CompletableFuture.completedFuture(new Location.Directory(directory));
       }
-      return index
-          .getDirectories()
-          .getSlots(key.directoryId(), List.of(key.name()), timestamp, timestamp)
-          .thenCompose(read -> accept(key, read.slots().get(0).getSlot(), read.merged()));
+      parents.put(
+          directory.path(), new CachedParent(directory, new ValidInterval(lastVersion, timestamp)));
+      return locateChild(path, directory, timestamp);
     }
 
-    private boolean isCurrent(CachedSlot cached) {
-      ValidInterval validity = cached.validity();
-      // The move log is complete only up to the latest timestamp.
-      return validity.getStart() <= timestamp
-          && timestamp <= index.getLatestTimestamp()
-          && validity.extendTo(timestamp, since -> index.isUnmoved(cached.directoryId(), since));
-    }
-
-    private CompletableFuture<Location> accept(SlotKey key, Slot slot, boolean merged) {
-      if (slot.getEntry().hasDirectory()) {
-        cache.put(
-            key,
-            new CachedSlot(
-                slot,
-                slot.getEntry().getDirectory().getDirectoryId(),
-                new ValidInterval(slot.getVersion(), timestamp)));
-        descend(slot);
-        return advance();
-      }
-      otherSlots.addSlot(key, slot, merged, timestamp);
-      return endWalk(key, slot, merged);
-    }
-
-    private CompletableFuture<Location> endWalk(SlotKey key, Slot slot, boolean merged) {
-      var position = new Position(getDirectory(), key.name());
+    private CompletableFuture<Location> endWalk(SlotCache.CachedRead read) {
       List<String> remaining = path.getNames().subList(pathIds.size(), path.getNames().size());
-      Location location;
-      if (slot.hasEntry()) {
-        location =
-            remaining.size() == 1 ? new Location.File(position, slot) : new Location.Absent(true);
-      } else if (merged && !slot.hasTombstone()) {
-        location =
-            new Location.Unindexed(
-                position, position.parent().getBackingPrefix() + String.join("/", remaining));
-      } else {
-        location = new Location.Absent(false);
-      }
-      return CompletableFuture.completedFuture(location);
+      return CompletableFuture.completedFuture(
+          toLocation(new Position(getDirectory(), remaining.get(0)), read, remaining));
     }
 
-    private void descend(Slot slot) {
+    /** Returns false, without an effect, unless {@code read} has a directory. */
+    private boolean descend(SlotCache.CachedRead read) {
+      Slot slot = read.slot();
+      if (!slot.getEntry().hasDirectory()) {
+        return false;
+      }
       entry = slot.getEntry();
+      lastVersion = Math.max(lastVersion, slot.getVersion());
       pathIds.add(entry.getDirectory().getDirectoryId());
       pathToken += entry.getDirectory().getRenameToken();
       pathEntries.add(entry.getDirectory());
+      return true;
     }
 
     private IndexedDirectory getDirectory() {
       return new IndexedDirectory(
-          path.getAncestor(pathIds.size()), entry, pathIds, pathToken, pathEntries);
+          path.getAncestor(pathIds.size()),
+          entry,
+          ImmutableList.copyOf(pathIds),
+          pathToken,
+          ImmutableList.copyOf(pathEntries));
     }
   }
 

@@ -95,6 +95,28 @@ class CachedReadTest {
   }
 
   @Test
+  void renameOfAnAncestorInvalidatesACachedParentPath() {
+    fixture.createDirectory("/other/child");
+    fixture.createFile("/other/child/file", 1);
+    assertThat(hasFile("/other/child/file", takeTimestamp())).isTrue();
+
+    fixture.renamePath("/other", "/renamed");
+
+    assertThat(hasFile("/other/child/file", takeTimestamp())).isFalse();
+  }
+
+  @Test
+  void cachedParentPathIsNotUsedBeforeTheRenameThatCreatedIt() {
+    fixture.createDirectory("/other/child");
+    fixture.createFile("/other/child/file", 1);
+    long before = takeTimestamp();
+    fixture.renamePath("/other", "/renamed");
+
+    assertThat(hasFile("/renamed/child/file", takeTimestamp())).isTrue();
+    assertThat(hasFile("/renamed/child/file", before)).isFalse();
+  }
+
+  @Test
   void readAtAnEarlierTimestampIgnoresLaterCachedState() {
     long before = takeTimestamp();
     for (int i = 0; i < FILE_COUNT; i++) {
