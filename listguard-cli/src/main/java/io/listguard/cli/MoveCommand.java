@@ -3,6 +3,7 @@ package io.listguard.cli;
 import io.listguard.client.ListGuardClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -16,8 +17,15 @@ final class MoveCommand extends ClientCommand {
   @Parameters(
       index = "1",
       paramLabel = "DESTINATION",
-      description = "The exact new path. It must not exist, and its parent must.")
+      description = "The exact new path. Its parent must exist.")
   String destination = "";
+
+  @Option(
+      names = "--replace",
+      description =
+          "Delete an existing DESTINATION of the same type, with everything under it, in the same"
+              + " atomic step. Without this option, DESTINATION must not exist.")
+  boolean replace;
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
@@ -25,6 +33,10 @@ final class MoveCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "SOURCE is a file, so DESTINATION must end in its new name, not in '/'");
     }
-    client.rename(source, destination);
+    if (replace) {
+      client.replace(source, destination);
+    } else {
+      client.rename(source, destination);
+    }
   }
 }

@@ -167,6 +167,18 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void replacesADirectoryOnlyOnRequest() throws IOException {
+    assertFailure(
+        "echo old | listguard put - /replace/t/a; echo new | listguard put - /replace/new/b;"
+            + " listguard mv /replace/new /replace/t",
+        1,
+        "/replace/t");
+    assertThat(
+            readOutput("listguard mv --replace /replace/new /replace/t; listguard ls -R /replace"))
+        .isEqualTo("/replace/t/\n/replace/t/b\n");
+  }
+
+  @Test
   void convergesImportsChecksAndExplains() throws IOException {
     assertFailure(
         "echo x | listguard put - /overlay/f; listguard await-converged --timeout 0s /",

@@ -35,6 +35,11 @@ public final class Batch {
     return this;
   }
 
+  /** Returns the source of each rename, in order. */
+  public List<String> getRenameSources() {
+    return moves.stream().map(Move::source).toList();
+  }
+
   public int getOperationCount() {
     return deletions.size() + moves.size();
   }

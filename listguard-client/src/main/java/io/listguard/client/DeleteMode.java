@@ -6,5 +6,7 @@ public enum DeleteMode {
   EMPTY_DIRECTORY,
   FILE_OR_EMPTY_DIRECTORY,
   /** A file, or a directory with everything under it, in one atomic step. */
-  RECURSIVE
+  RECURSIVE,
+  /** As {@link #RECURSIVE}, but not a file. */
+  RECURSIVE_DIRECTORY
 }

@@ -149,6 +149,14 @@ public final class GatewayClient {
         () -> namespace.apply(Mutation.of(rename), /* createParents= */ true).thenRun(() -> {}));
   }
 
+  /** As {@link ListGuardClient#replace}, with the parents. Requires a guarded view. */
+  public CompletableFuture<Void> replaceWithParents(
+      NamespacePath source, NamespacePath destination) {
+    return new Replacement(
+            namespace, source.toString(), destination.toString(), /* createParents= */ true)
+        .replaceDestination();
+  }
+
   /** Shows earlier guards a put or delete of {@code path} that may have changed no entry. */
   public CompletableFuture<Void> recordChange(String path, boolean removed) {
     var change = KeyChange.newBuilder().setPath(path).setRemoved(removed);

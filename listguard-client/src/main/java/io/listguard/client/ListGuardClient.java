@@ -439,6 +439,19 @@ public final class ListGuardClient implements AutoCloseable {
     return applyAsync(new Batch().rename(source, destination, overwrite));
   }
 
+  /**
+   * Atomically moves {@code source} to {@code destination}, and deletes what was there, with
+   * everything under it. A file cannot replace a directory, nor a directory a file.
+   */
+  public void replace(String source, String destination) throws ListGuardException {
+    Calls.awaitMutation(replaceAsync(source, destination));
+  }
+
+  public CompletableFuture<Void> replaceAsync(String source, String destination) {
+    return new Replacement(namespace, source, destination, /* createParents= */ false)
+        .replaceDestination();
+  }
+
   /** Fails with {@code NOT_FOUND} if nothing is at {@code path}. */
   public void delete(String path, DeleteMode mode) throws ListGuardException {
     Calls.awaitMutation(deleteAsync(path, mode));

@@ -87,11 +87,13 @@ final class Mutation {
 
   private void addDelete(Delete.Builder delete, Batch.Deletion deletion) {
     delete
-        .setRecursive(deletion.mode() == DeleteMode.RECURSIVE)
+        .setRecursive(
+            deletion.mode() == DeleteMode.RECURSIVE
+                || deletion.mode() == DeleteMode.RECURSIVE_DIRECTORY)
         .setExpectedKind(
             switch (deletion.mode()) {
               case FILE -> Delete.Kind.FILE;
-              case EMPTY_DIRECTORY -> Delete.Kind.DIRECTORY;
+              case EMPTY_DIRECTORY, RECURSIVE_DIRECTORY -> Delete.Kind.DIRECTORY;
               case FILE_OR_EMPTY_DIRECTORY, RECURSIVE -> Delete.Kind.ANY;
             });
     if (deletion.expectedEtag() != null) {

@@ -469,11 +469,11 @@ final class GatewayBucket implements S3Backend {
 
   @Override
   public CompletableFuture<Void> renameObject(
-      String sourceKey, String key, WriteCondition condition) {
+      String sourceKey, String key, WriteCondition condition, RenameMode mode) {
     checkDirectoryCondition(key, condition.expectedEtag());
     RequestGuard guard = getGuard(S3Operation.RENAME, key, condition);
     return guard.awaitWaits(
-        new ObjectRename(guard.getClient(), scheduler, sourceKey, key, condition)
+        new ObjectRename(guard.getClient(), scheduler, sourceKey, key, condition, mode)
             .renameObject(guard));
   }
 

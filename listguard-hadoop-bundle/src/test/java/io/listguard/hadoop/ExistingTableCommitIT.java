@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.merge.CommitRules;
 import io.listguard.hadoop.commit.AtomicCommitter;
-import io.listguard.hadoop.merge.CommitRules;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;

@@ -102,6 +102,16 @@ class ExternalClientsIT {
             "remaining_file_count 0");
   }
 
+  @Test
+  void pythonPackageInstallsAndPassesItsSuite() throws Exception {
+    // pip builds in the source directory.
+    runCommand("cp", "--recursive", Path.of("../python").toAbsolutePath().toString(), "package");
+    runCommand("python3", "-m", "venv", "--system-site-packages", "venv");
+    String python = workingDirectory.resolve("venv/bin/python").toString();
+    runCommand(python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "./package");
+    runCommand(python, "-m", "pytest", "--quiet", "package/tests");
+  }
+
   private static String getBucket() throws IOException {
     return cluster.getEnvironment().get("LISTGUARD_BUCKET");
   }
@@ -154,7 +164,9 @@ class ExternalClientsIT {
           .as("%s exits within %d s", List.of(command), COMMAND_TIMEOUT_SECONDS)
           .isTrue();
       assertThat(process.exitValue())
-          .as("%s: %s", List.of(command), Files.readString(errorFile))
+          .as(
+              "%s: %s%s",
+              List.of(command), Files.readString(errorFile), Files.readString(outputFile))
           .isZero();
       return Files.readString(outputFile);
     } finally {

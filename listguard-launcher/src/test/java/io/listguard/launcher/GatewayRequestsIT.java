@@ -490,6 +490,43 @@ class GatewayRequestsIT {
     assertThat(readText("token/job/file")).isEqualTo("second job");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"REPLACE", "MERGE"})
+  void retriedRenameOntoADirectoryAppliesOnce(String mode) {
+    var headers =
+        Map.of(
+            "x-amz-rename-source",
+            mode + "/job/",
+            "x-amz-client-token",
+            "commit-1",
+            "x-amz-listguard-rename-mode",
+            mode);
+    putText(mode + "/table/old", "old");
+    putText(mode + "/job/first", "first job");
+    assertStatus(200, "PUT", mode + "/table/", headers);
+    assertStatus(200, "PUT", mode + "/table/", headers);
+    putText(mode + "/job/second", "second job");
+    assertStatus(200, "PUT", mode + "/table/", headers);
+    assertThat(listKeys(mode + "/job/")).containsExactly(mode + "/job/second");
+    assertThat(readText(mode + "/table/first")).isEqualTo("first job");
+  }
+
+  @Test
+  void renameModeExcludesAConditionAndOtherValues() {
+    putText("mode/table/old", "old");
+    putText("mode/job/new", "new");
+    String source = "x-amz-rename-source";
+    String mode = "x-amz-listguard-rename-mode";
+    assertStatus(
+        400,
+        "PUT",
+        "mode/table/",
+        Map.of(source, "mode/job/", mode, "REPLACE", "if-none-match", "*"));
+    assertStatus(400, "PUT", "mode/table/", Map.of(source, "mode/job/", mode, "yes"));
+    assertStatus(400, "PUT", "mode/table/", Map.of(source, "mode/job/"));
+    assertThat(listKeys("mode/")).containsExactly("mode/job/new", "mode/table/old");
+  }
+
   @Test
   void retriedPutAndDeleteApplyOnce() {
     var headers = Map.of("amz-sdk-invocation-id", "call-1");

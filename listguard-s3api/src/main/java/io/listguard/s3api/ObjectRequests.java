@@ -7,6 +7,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.s3.XmlElement;
+import io.listguard.s3api.S3Backend.RenameMode;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
@@ -261,8 +262,15 @@ final class ObjectRequests {
         source.startsWith(request.bucket() + "/")
             ? source.substring(request.bucket().length() + 1)
             : source;
+    var mode = RenameMode.valueOf(request.headers().get(RenameMode.HEADER, "REFUSE"));
+    if (mode != RenameMode.REFUSE
+        && !request.getWriteCondition().equals(S3Backend.WriteCondition.NONE)) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_REQUEST,
+          RenameMode.HEADER + " excludes If-Match and If-None-Match");
+    }
     return backend
-        .renameObject(sourceKey, request.key(), request.getWriteCondition())
+        .renameObject(sourceKey, request.key(), request.getWriteCondition(), mode)
         .thenApply(unused -> new S3Response(200));
   }
 

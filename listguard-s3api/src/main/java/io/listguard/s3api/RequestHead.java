@@ -42,7 +42,7 @@ record RequestHead(
   /** The headers that say what a call does, and that an SDK repeats in each attempt. */
   private static final Pattern CALL_HEADER =
       Pattern.compile(
-          "(?i)if-.*|content-md5|x-amz-(rename-source|copy-source|content-sha256|checksum-.*)");
+          "(?i)if-.*|content-md5|x-amz-(rename-source|listguard-.*|copy-source|content-sha256|checksum-.*)");
 
   /** SDKs whose forked processes generate the same sequence of amz-sdk-invocation-id values. */
   private static final Pattern FORK_UNSAFE_USER_AGENT = Pattern.compile("aws-sdk-(cpp|rust)/");

@@ -120,6 +120,7 @@ final class RequestRules {
     addRule("x-amz-object-annotation-directive", supportValues("EXCLUDE"), COPY);
     addRule("x-amz-copy-source-range", requireValues("bytes=\\d{1,18}-\\d{1,18}"), COPY_PART);
     addRule("?renameObject x-amz-rename-source x-amz-client-token", ANY, RENAME);
+    addRule(S3Backend.RenameMode.HEADER, requireValues("REPLACE|MERGE"), RENAME);
 
     addRule("?uploads", ANY, CREATE_UPLOAD);
     addRule("x-amz-checksum-algorithm", algorithms, CREATE_UPLOAD);

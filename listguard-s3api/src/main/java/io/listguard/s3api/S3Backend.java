@@ -56,6 +56,17 @@ public interface S3Backend {
     public static final WriteCondition NONE = new WriteCondition(null, false);
   }
 
+  /** What a rename does with a destination that is a directory with children. */
+  enum RenameMode {
+    REFUSE,
+    /** Deletes it, with everything under it. */
+    REPLACE,
+    /** Adds the source's files and directories to it. */
+    MERGE;
+
+    public static final String HEADER = "x-amz-listguard-rename-mode";
+  }
+
   /** A key to delete, on the condition that its object has {@code expectedEtag}, or any for "*". */
   record DeleteTarget(String key, @Nullable String expectedEtag) {}
 
@@ -152,7 +163,14 @@ public interface S3Backend {
         targets.stream().map(target -> Futures.call(() -> deleteObject(target))).toList());
   }
 
-  CompletableFuture<Void> renameObject(String sourceKey, String key, WriteCondition condition);
+  default CompletableFuture<Void> renameObject(
+      String sourceKey, String key, WriteCondition condition) {
+    return renameObject(sourceKey, key, condition, RenameMode.REFUSE);
+  }
+
+  /** Only {@link RenameMode#REFUSE} allows a {@code condition}. */
+  CompletableFuture<Void> renameObject(
+      String sourceKey, String key, WriteCondition condition, RenameMode mode);
 
   CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata);
 

@@ -279,7 +279,7 @@ final class SimulatedBucket implements S3Backend {
 
   @Override
   public CompletableFuture<Void> renameObject(
-      String sourceKey, String key, WriteCondition condition) {
+      String sourceKey, String key, WriteCondition condition, RenameMode mode) {
     throw new S3Exception(S3Exception.Code.NOT_IMPLEMENTED, "The simulated store has no rename");
   }
 

@@ -6,12 +6,12 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.merge.CommitRules;
+import io.listguard.client.merge.Move;
 import io.listguard.hadoop.GuardedPaths;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.merge.CommitRules;
 import io.listguard.hadoop.merge.MarkedBatch;
-import io.listguard.hadoop.merge.Move;
-import io.listguard.hadoop.merge.TreeMerge;
+import io.listguard.hadoop.merge.MergePlanner;
 import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
@@ -259,7 +259,7 @@ public class AtomicCommitter extends FileOutputCommitter {
     new MarkedBatch(client, marker)
         .applyOnce(
             () -> {
-              Batch batch = new TreeMerge(client, CommitRules.APPEND).planBatch(output);
+              Batch batch = new MergePlanner(client, CommitRules.APPEND).planBatch(output);
               if (earlierCommitCount > 0) {
                 new TaskManifest(client, getTaskMarkerPath(context, earlierCommitCount - 1))
                     .addDeletes(batch);
@@ -292,7 +292,7 @@ public class AtomicCommitter extends FileOutputCommitter {
     jobCommit.applyOnce(
         () -> {
           sealOutput(context);
-          Batch batch = new TreeMerge(client, getRules(context)).planBatch(output);
+          Batch batch = new MergePlanner(client, getRules(context)).planBatch(output);
           checkPlannedCommit(batch);
           return batch;
         });

@@ -1,6 +1,6 @@
 package io.listguard.hadoop.commit;
 
-import io.listguard.hadoop.merge.CommitRules;
+import io.listguard.client.merge.CommitRules;
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;

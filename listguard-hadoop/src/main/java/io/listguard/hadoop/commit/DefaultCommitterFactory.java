@@ -1,10 +1,10 @@
 package io.listguard.hadoop.commit;
 
 import io.listguard.client.ListGuardException;
+import io.listguard.client.merge.CommitRules;
 import io.listguard.hadoop.CommitterDefaults;
 import io.listguard.hadoop.GuardedPaths;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.merge.CommitRules;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.Set;

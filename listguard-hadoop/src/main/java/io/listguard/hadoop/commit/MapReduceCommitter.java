@@ -2,11 +2,11 @@ package io.listguard.hadoop.commit;
 
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
+import io.listguard.client.merge.CommitRules;
+import io.listguard.client.merge.CommitRules.ConflictAction;
+import io.listguard.client.merge.Move;
 import io.listguard.hadoop.common.HadoopErrors;
-import io.listguard.hadoop.merge.CommitRules;
-import io.listguard.hadoop.merge.CommitRules.ConflictAction;
-import io.listguard.hadoop.merge.Move;
-import io.listguard.hadoop.merge.TreeMerge;
+import io.listguard.hadoop.merge.MergePlanner;
 import io.listguard.protocol.listing.ListingEntry;
 import java.io.IOException;
 import java.util.List;
@@ -149,7 +149,7 @@ final class MapReduceCommitter extends AtomicCommitter {
       var stockFiles =
           new Move(
               fileSystem.toClientPath(stockWorkPath), fileSystem.toClientPath(super.getWorkPath()));
-      client.apply(new TreeMerge(client, CommitRules.APPEND).planBatch(stockFiles));
+      client.apply(new MergePlanner(client, CommitRules.APPEND).planBatch(stockFiles));
       deleteStockWorkPath();
     }
     super.commitTask(context);

@@ -4,14 +4,14 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.OutcomeUnknownException;
+import io.listguard.client.merge.CommitRules;
+import io.listguard.client.merge.CommitRules.ConflictAction;
+import io.listguard.client.merge.CommitRules.MergeMode;
+import io.listguard.client.merge.Move;
 import io.listguard.hadoop.ListGuardFileSystem;
-import io.listguard.hadoop.merge.CommitRules;
-import io.listguard.hadoop.merge.CommitRules.ConflictAction;
-import io.listguard.hadoop.merge.CommitRules.MergeMode;
 import io.listguard.hadoop.merge.DirectorySnapshot;
 import io.listguard.hadoop.merge.MarkedBatch;
-import io.listguard.hadoop.merge.Move;
-import io.listguard.hadoop.merge.TreeMerge;
+import io.listguard.hadoop.merge.MergePlanner;
 import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
 import java.io.IOException;
@@ -81,7 +81,7 @@ public final class StagedDirectory {
               for (DirectorySnapshot snapshot : snapshots.values()) {
                 snapshot.checkNoNewFile();
               }
-              return new TreeMerge(client, rules).planBatch(output);
+              return new MergePlanner(client, rules).planBatch(output);
             });
   }
 

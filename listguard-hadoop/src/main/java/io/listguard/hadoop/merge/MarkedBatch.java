@@ -5,6 +5,7 @@ import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.OutcomeUnknownException;
+import io.listguard.client.merge.Move;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.Set;

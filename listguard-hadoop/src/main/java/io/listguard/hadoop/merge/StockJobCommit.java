@@ -5,6 +5,8 @@ import static org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter.PENDING
 import io.listguard.client.CreateOptions;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.NotAppliedException;
+import io.listguard.client.merge.CommitRules;
+import io.listguard.client.merge.Move;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -87,7 +89,7 @@ public record StockJobCommit(FileSystem fileSystem, ListGuardClient client) {
     String jobPath = toClientPath(markerDirectory.getParent().getParent());
     String markerPath = toClientPath(markerDirectory) + MARKER_SUFFIX;
     String mergedPath = jobPath + "/" + MERGED_NAME;
-    var merge = new TreeMerge(client, CommitRules.UPSERT);
+    var merge = new MergePlanner(client, CommitRules.UPSERT);
     client.createDirectories(mergedPath);
     Deque<String> remainingPaths = new ArrayDeque<>();
     for (ListingEntry task : client.list(jobPath)) {

@@ -100,10 +100,17 @@ public final class GuardChecker {
             () -> {
               targets.forEach(target -> requireCurrentSlot(transaction, target.toSlotKey()));
               long token = guard.getRetryToken();
-              if (token != 0 && getPaths().anyMatch(targets.get(0).toPath().toString()::equals)) {
+              if (token != 0 && isGuardedTarget(targets.get(0).toPath())) {
                 new RetryTokens(index).recordToken(transaction, token, etag, timestamp);
               }
             });
+  }
+
+  /** Excludes a missing parent. A merge's targets are under the guard's {@code removed_path}. */
+  private boolean isGuardedTarget(NamespacePath target) {
+    return target.toString().equals(guard.getWrittenPath())
+        || (!guard.getRemovedPath().isEmpty()
+            && target.startsWith(NamespacePath.parse(guard.getRemovedPath())));
   }
 
   /** Fails unless the guard holds at this checker's timestamp. */

@@ -1,4 +1,4 @@
-package io.listguard.hadoop.merge;
+package io.listguard.client.merge;
 
 /** The two client paths of a rename. */
 public record Move(String source, String destination) {

@@ -1,22 +1,23 @@
-package io.listguard.hadoop.merge;
+package io.listguard.client.merge;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import io.listguard.client.Batch;
 import io.listguard.client.DeleteMode;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.Listing;
+import io.listguard.client.merge.CommitRules.ConflictAction;
+import io.listguard.client.merge.CommitRules.MergeMode;
 import io.listguard.common.Futures;
-import io.listguard.hadoop.common.HadoopErrors;
-import io.listguard.hadoop.merge.CommitRules.ConflictAction;
-import io.listguard.hadoop.merge.CommitRules.MergeMode;
 import io.listguard.protocol.listing.ListingEntry;
-import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.apache.hadoop.fs.FileAlreadyExistsException;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,28 +33,51 @@ public record TreeMerge(ListGuardClient client, CommitRules rules) {
   /** A move, with the entries of its source if its destination exists. */
   private record Inspection(Move move, @Nullable Listing entries) {}
 
-  /** The source of {@code root} must not change until the batch is applied. */
-  public Batch planBatch(Move root) throws IOException {
+  /**
+   * The source of {@code root} must not change until the batch is applied. Fails with {@link
+   * FileAlreadyExistsException} for a path whose action is {@link ConflictAction#FAIL}.
+   */
+  public CompletableFuture<Batch> planBatch(Move root) {
     var batch = new Batch();
-    for (var rule : rules.actionsByPath().entrySet()) {
-      if (rule.getValue() == ConflictAction.REPLACE && client.exists(rule.getKey())) {
-        batch.delete(rule.getKey(), DeleteMode.RECURSIVE);
-      }
-    }
-    List<Move> level = List.of(root);
-    while (!level.isEmpty()) {
-      List<Move> nextLevel = new ArrayList<>();
-      for (List<Move> group : Lists.partition(level, MAX_CONCURRENT_DIRECTORIES)) {
-        for (Inspection inspection :
-            HadoopErrors.awaitResult(Futures.mapAll(group, this::inspectMove))) {
-          boolean replaceable =
-              rules.mode() == MergeMode.REPLACE_PARTITIONS && !inspection.move().equals(root);
-          nextLevel.addAll(planMove(inspection, replaceable, batch));
-        }
-      }
-      level = nextLevel;
-    }
-    return batch;
+    List<String> replacedPaths =
+        rules.actionsByPath().keySet().stream()
+            .filter(path -> rules.actionsByPath().get(path) == ConflictAction.REPLACE)
+            .toList();
+    Queue<String> uncheckedPaths = new ArrayDeque<>(replacedPaths);
+    Queue<Move> pending = new ArrayDeque<>(List.of(root));
+    return Futures.repeatWhile(() -> planDeletes(uncheckedPaths, batch))
+        .thenCompose(unused -> Futures.repeatWhile(() -> planMoves(pending, root, batch)))
+        .thenApply(unused -> batch);
+  }
+
+  /** Plans the first of {@code paths}, and returns whether any remain. */
+  private CompletableFuture<Boolean> planDeletes(Queue<String> paths, Batch batch) {
+    return Futures.filterAll(removeGroup(paths), client::existsAsync)
+        .thenApply(
+            existing -> {
+              existing.forEach(path -> batch.delete(path, DeleteMode.RECURSIVE));
+              return !paths.isEmpty();
+            });
+  }
+
+  /** Plans the first of {@code moves}, adds their children, and returns whether any remain. */
+  private CompletableFuture<Boolean> planMoves(Queue<Move> moves, Move root, Batch batch) {
+    return Futures.mapAll(removeGroup(moves), this::inspectMove)
+        .thenApply(
+            inspections -> {
+              for (Inspection inspection : inspections) {
+                boolean replaceable =
+                    rules.mode() == MergeMode.REPLACE_PARTITIONS && !inspection.move().equals(root);
+                moves.addAll(planMove(inspection, replaceable, batch));
+              }
+              return !moves.isEmpty();
+            });
+  }
+
+  private static <T> List<T> removeGroup(Queue<T> queue) {
+    return Stream.generate(queue::remove)
+        .limit(Math.min(queue.size(), MAX_CONCURRENT_DIRECTORIES))
+        .toList();
   }
 
   private @Nullable ConflictAction getAction(Move move) {
@@ -75,17 +99,14 @@ public record TreeMerge(ListGuardClient client, CommitRules rules) {
   }
 
   /** Adds the operations of one move and returns the children that remain to be inspected. */
-  private List<Move> planMove(Inspection inspection, boolean replaceable, Batch batch)
-      throws FileAlreadyExistsException {
+  private List<Move> planMove(Inspection inspection, boolean replaceable, Batch batch) {
     Move move = inspection.move();
     Listing entries = inspection.entries();
     ConflictAction action = getAction(move);
     if (entries == null || action == ConflictAction.REPLACE_IF_EMPTY) {
       batch.rename(move.source(), move.destination(), /* overwrite= */ entries != null);
     } else if (action == ConflictAction.FAIL) {
-      throw new FileAlreadyExistsException(
-          "%s was created while this job ran, so the job published nothing. Check whether the job was started twice."
-              .formatted(move.destination()));
+      throw new CompletionException(new FileAlreadyExistsException(move.destination()));
     } else if (replaceable && !entries.stream().allMatch(ListingEntry::isDirectory)) {
       batch
           .delete(move.destination(), DeleteMode.RECURSIVE)

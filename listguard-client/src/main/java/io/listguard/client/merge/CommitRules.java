@@ -1,4 +1,4 @@
-package io.listguard.hadoop.merge;
+package io.listguard.client.merge;
 
 import java.util.Map;
 
