@@ -30,6 +30,11 @@
       <artifactId>hadoop-aws</artifactId>
     </dependency>
     <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3-transfer-manager</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.listguard</groupId>
       <artifactId>listguard-launcher</artifactId>
       <scope>test</scope>

@@ -202,9 +202,15 @@ public final class ClientBuilder {
     ObjectStore shared = store;
     Supplier<StoreCredentials> provider = storeCredentials;
     Map<String, String> environment = Map.copyOf(variables);
+    String encryption =
+        environment.getOrDefault(S3Config.getVariable(S3Config.ENCRYPTION.key()), "");
+    String kmsKeyId = environment.getOrDefault(S3Config.getVariable(S3Config.KMS_KEY_ID.key()), "");
     return new StoreConnection(
         () -> shared != null ? shared : openStore(environment, provider),
         shared == null ? SharedStores::releaseStore : unused -> {},
+        shared == null
+            ? metadata -> metadata.withDefaultEncryption(encryption, kmsKeyId)
+            : shared::addDefaultEncryption,
         provider instanceof CredentialsProviders.Loaded loaded ? loaded::close : () -> {},
         clientScheduler,
         storeTimeout);

@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.Response;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes bytes to a staging key, and then commits the entry that gives them a name. */
-record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<ObjectStore> store) {
+record FileCreator(NamespaceClient namespace, UploadLeases leases, StoreConnection store) {
   /** Amazon S3 allows 2 KiB of user metadata. */
   private static final int MAX_UNCHECKED_HEADER_BYTES = 1900;
 
@@ -124,6 +125,8 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
       StagedObject object,
       CreateOptions options) {
     options.checkMetadata();
+    // The reconciler's copy gets the entry's headers, and not those of the staging object.
+    Map<String, String> headers = store.addDefaultEncryption(options.metadata()).headers();
     FileEntry file =
         FileEntry.newBuilder()
             .setLength(object.length())
@@ -132,7 +135,7 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, Supplier<Obje
             .setObjectKey(object.key())
             .setContentType(options.metadata().contentType())
             .putAllUserMetadata(options.metadata().userMetadata())
-            .putAllHeaders(options.metadata().headers())
+            .putAllHeaders(headers)
             .setHasAllAttributes(true)
             .setCommitToken(object.commitToken())
             .build();

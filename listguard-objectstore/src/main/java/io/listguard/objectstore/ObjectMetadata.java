@@ -81,6 +81,13 @@ public record ObjectMetadata(
     return new ObjectMetadata(contentType, userMetadata, changed);
   }
 
+  /** Returns these attributes with {@code encryption}, unless they name one or it is empty. */
+  public ObjectMetadata withDefaultEncryption(String encryption, String kmsKeyId) {
+    return encryption.isEmpty() || headers.containsKey(ENCRYPTION)
+        ? this
+        : withHeaders(Map.of(ENCRYPTION, encryption, ENCRYPTION + "-aws-kms-key-id", kmsKeyId));
+  }
+
   /**
    * Returns the attributes for a short-lived copy. A cold class is billed for months, so the copy
    * only records its source's class, in user metadata.

@@ -181,6 +181,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   CompletableFuture<Instant> readClock();
 
+  /** Returns the attributes that a write with {@code metadata} sends. */
+  default ObjectMetadata addDefaultEncryption(ObjectMetadata metadata) {
+    return metadata;
+  }
+
   /** Returns how many attempts this store has repeated after a transient failure. */
   default long getRetryCount() {
     return 0;

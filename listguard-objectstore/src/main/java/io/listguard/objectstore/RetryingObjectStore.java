@@ -157,6 +157,11 @@ public final class RetryingObjectStore implements ObjectStore {
   }
 
   @Override
+  public ObjectMetadata addDefaultEncryption(ObjectMetadata metadata) {
+    return store.addDefaultEncryption(metadata);
+  }
+
+  @Override
   public long getRetryCount() {
     return retryCount.get();
   }

@@ -3,10 +3,16 @@ package io.listguard.hadoop.s3a;
 import io.listguard.hadoop.GuardedPaths;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.s3a.Constants;
+import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.hadoop.fs.s3a.S3AUtils;
+import org.apache.hadoop.security.ProviderUtils;
+import org.apache.hadoop.security.alias.CredentialProviderFactory;
 
 /** Carries a job's S3A settings over to the guarded bucket. ListGuard's own keys override them. */
 final class S3ASettings {
@@ -38,7 +44,8 @@ final class S3ASettings {
   /** Returns a copy of {@code source} with the keys of ListGuard's client. */
   static Configuration translateSettings(URI uri, Configuration source) throws IOException {
     String bucket = GuardedPaths.getBucket(uri);
-    Configuration configuration = S3AUtils.propagateBucketOptions(source, bucket);
+    Configuration configuration =
+        selectCredentialProviders(S3AUtils.propagateBucketOptions(source, bucket));
     if (configuration.get(STORE_PREFIX + "access-key") == null
         && configuration.get(STORE_PREFIX + "credentials-provider") == null
         && !S3AUtils.lookupPassword(bucket, configuration, "fs.s3a.access.key").isEmpty()) {
@@ -67,6 +74,20 @@ final class S3ASettings {
               bucket, configuration, "fs.s3a.encryption.key", "fs.s3a.server-side-encryption.key"));
     }
     return configuration;
+  }
+
+  /** As S3A, reads its own providers first, and none whose file is in a bucket. */
+  private static Configuration selectCredentialProviders(Configuration configuration)
+      throws IOException {
+    List<String> providers =
+        new ArrayList<>(
+            configuration.getStringCollection(Constants.S3A_SECURITY_CREDENTIAL_PROVIDER_PATH));
+    if (!providers.isEmpty()) {
+      String key = CredentialProviderFactory.CREDENTIAL_PROVIDER_PATH;
+      providers.addAll(configuration.getStringCollection(key));
+      configuration.set(key, String.join(",", providers));
+    }
+    return ProviderUtils.excludeIncompatibleCredentialProviders(configuration, S3AFileSystem.class);
   }
 
   /** Hadoop 3.3.2 renamed {@code oldKey}. */

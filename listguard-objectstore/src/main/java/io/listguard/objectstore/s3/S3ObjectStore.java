@@ -101,16 +101,13 @@ public final class S3ObjectStore implements ObjectStore {
     connections = new HttpConnectionPool(config, eventLoops);
   }
 
+  @Override
+  public ObjectMetadata addDefaultEncryption(ObjectMetadata metadata) {
+    return metadata.withDefaultEncryption(config.encryption(), config.kmsKeyId());
+  }
+
   private Map<String, String> formatAttributes(ObjectMetadata metadata) {
-    return AttributeFormat.toHeaders(
-        config.encryption().isEmpty() || metadata.headers().containsKey(ObjectMetadata.ENCRYPTION)
-            ? metadata
-            : metadata.withHeaders(
-                Map.of(
-                    ObjectMetadata.ENCRYPTION,
-                    config.encryption(),
-                    ObjectMetadata.ENCRYPTION + "-aws-kms-key-id",
-                    config.kmsKeyId())));
+    return AttributeFormat.toHeaders(addDefaultEncryption(metadata));
   }
 
   /** With an empty key, the request would create or delete the bucket. */
