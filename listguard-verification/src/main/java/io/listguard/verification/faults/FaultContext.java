@@ -1,6 +1,7 @@
 package io.listguard.verification.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
@@ -11,6 +12,7 @@ import io.listguard.verification.history.AvailabilityChecker.Outage;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,7 @@ record FaultContext(
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
 
   private static final Duration MIN_CHECKED_FAULT_DURATION = Duration.ofSeconds(2);
+  private static final Duration DEMOTION_DELAY = Duration.ofSeconds(3);
   private static final Duration MIN_UPLOAD_LEASE = Duration.ofSeconds(15);
   private static final int UPLOAD_LEASE_LAG_BOUNDS = 4;
 
@@ -71,6 +74,19 @@ record FaultContext(
     sleepUninterruptibly(duration);
     if (!combined && duration.compareTo(MIN_CHECKED_FAULT_DURATION) >= 0) {
       directory.checkService();
+    }
+  }
+
+  /** Holds a fault that slows one node until after its demotion, and counts that demotion. */
+  void holdGrayFault() throws IOException {
+    long previousCount = countDemotions();
+    sleepUninterruptibly(DEMOTION_DELAY.plus(pickDuration()));
+    findings.addCount("demotion_count", countDemotions() - previousCount);
+  }
+
+  private long countDemotions() throws IOException {
+    try (var lines = Files.lines(getOthers().get(0).getLogFile(), ISO_8859_1)) {
+      return lines.filter(line -> line.contains(" is demoted")).count();
     }
   }
 

@@ -2,6 +2,7 @@ package io.listguard.verification.faults;
 
 import com.google.common.io.Resources;
 import io.listguard.launcher.ClusterProcess;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -9,11 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
 /** Clock and disk faults inside a node's process, through the preloaded {@code host_faults.c}. */
-final class HostFaults {
+public final class HostFaults {
   private static final String SOURCE_NAME = "host_faults.c";
   private static final List<Long> CLOCK_OFFSETS_SECONDS = List.of(-86_400L, -60L, 60L, 86_400L);
 
@@ -34,7 +36,7 @@ final class HostFaults {
   private HostFaults() {}
 
   /** Compiles the library with {@code cc}, and preloads it at every later start of the nodes. */
-  static void installLibrary(Path directory, List<ClusterProcess> nodes) throws IOException {
+  public static void installLibrary(Path directory, List<ClusterProcess> nodes) throws IOException {
     Path source =
         Files.write(
             directory.resolve(SOURCE_NAME),
@@ -64,6 +66,12 @@ final class HostFaults {
             .getLong(Parameter.DELAYED_SYNC_COUNT.byteOffset);
     writeParameter(context.getTarget(), Parameter.DELAYED_SYNC_COUNT, 0);
     context.findings().addCount("delayed_sync_count", syncCount);
+  }
+
+  /** Adds {@code delay} to each sync of {@code node}, until the result is closed. */
+  public static Closeable startSyncDelay(ClusterProcess node, Duration delay) throws IOException {
+    writeParameter(node, Parameter.SYNC_DELAY_MILLIS, delay.toMillis());
+    return () -> writeParameter(node, Parameter.SYNC_DELAY_MILLIS, 0);
   }
 
   /** A node may stop when a write fails, so it is restarted once there is space again. */

@@ -84,6 +84,27 @@ final class NetworkFaults {
     holdPartition(context, route -> route.equals(link) || route.equals(link.reverse()));
   }
 
+  static void delayLinks(FaultContext context) throws IOException {
+    holdLinkFault(context, LinkFault.SLOW);
+  }
+
+  static void dropPackets(FaultContext context) throws IOException {
+    holdLinkFault(context, LinkFault.LOSSY);
+  }
+
+  private static void holdLinkFault(FaultContext context, LinkFault fault) throws IOException {
+    String name = context.getTarget().getName();
+    context
+        .network()
+        .setExtraDelays(
+            route ->
+                route.involvesProcess(name) && !route.involvesProcess(STORE)
+                    ? fault.drawDelay()
+                    : Duration.ZERO);
+    context.holdGrayFault();
+    context.network().setExtraDelays(route -> Duration.ZERO);
+  }
+
   static void isolateAllNodes(FaultContext context) throws IOException {
     context.network().blockRoutes(route -> true);
     context.holdOutage();

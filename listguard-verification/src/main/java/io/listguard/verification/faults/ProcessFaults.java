@@ -78,6 +78,12 @@ final class ProcessFaults {
     pauseTarget(context, context.getLongestLease().plus(context.pickDuration()));
   }
 
+  static void stutterNode(FaultContext context) throws IOException {
+    try (var unused = new Stutter(context.getTarget())) {
+      context.holdGrayFault();
+    }
+  }
+
   private static void pauseTarget(FaultContext context, Duration duration) throws IOException {
     context.getTarget().pause();
     context.holdToleratedFault(duration);

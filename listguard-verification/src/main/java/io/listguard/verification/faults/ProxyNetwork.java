@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class ProxyNetwork implements Closeable {
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
   private final Map<Route, Duration> delays = new ConcurrentHashMap<>();
+  private volatile Function<Route, Duration> extraDelays = route -> Duration.ZERO;
   private Predicate<Route> blockedRoutes = route -> false;
 
   /** Returns an address at which {@code route.sender()} reaches {@code targetPort}. */
@@ -61,6 +63,11 @@ final class ProxyNetwork implements Closeable {
   /** Delays each chunk of bytes on {@code route}, which also limits its throughput. */
   void delayRoute(Route route, Duration delay) {
     delays.put(route, delay);
+  }
+
+  /** Adds a delay that {@code extraDelays} draws for each chunk of bytes. */
+  void setExtraDelays(Function<Route, Duration> extraDelays) {
+    this.extraDelays = extraDelays;
   }
 
   /** Replaces the set of blocked routes. */
@@ -111,7 +118,8 @@ final class ProxyNetwork implements Closeable {
       destination.setTcpNoDelay(true);
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
-        TimeUnit.NANOSECONDS.sleep(delays.getOrDefault(route, Duration.ZERO).toNanos());
+        TimeUnit.NANOSECONDS.sleep(
+            delays.getOrDefault(route, Duration.ZERO).plus(extraDelays.apply(route)).toNanos());
         awaitUnblocked(route);
         if (byteCount < 0 || source.isClosed()) {
           return;

@@ -1,10 +1,14 @@
 package io.listguard.verification.scale;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import io.listguard.launcher.ClusterProcess;
+import io.listguard.launcher.LocalCluster;
+import io.listguard.launcher.ProcessRole;
 import io.listguard.protocol.wire.ClusterStatus;
 import io.listguard.protocol.wire.NodeStatus;
 import io.listguard.verification.faults.ClusterInspector;
+import io.listguard.verification.faults.HostFaults;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,6 +32,10 @@ import picocli.CommandLine.Option;
 public final class FailoverCommand extends NightlyCommand {
   private static final Duration FAULT_DELAY = Duration.ofSeconds(2);
   private static final Duration FAULT_RUN_DURATION = Duration.ofSeconds(8);
+
+  /** Calls that start this long after a fault should no longer notice it. */
+  private static final Duration SETTLE_DELAY = Duration.ofSeconds(3);
+
   private static final List<String> READS = List.of("listing", "merged_listing", "lookup", "open");
 
   /** Leaves out directory changes, which wait for each other in the client. */
@@ -36,12 +45,18 @@ public final class FailoverCommand extends NightlyCommand {
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "kill (SIGKILL), stop (SIGTERM), or pause (SIGSTOP, silent as a power loss).")
-  private List<NodeFault> faults = new ArrayList<>(List.of(NodeFault.KILL));
+      description =
+          "kill (SIGKILL), stop (SIGTERM), pause (SIGSTOP, silent as a power loss), cut (from the other nodes), slow-links (400 ms), packet-loss (5%%), slow-syncs (800 ms) or stutter (paused for half of every 500 ms).")
+  private List<FailoverFault> faults = new ArrayList<>(List.of(FailoverFault.KILL));
+
+  @Option(
+      names = "--failed-nodes",
+      description = "How many nodes get each fault in turn, the sequencer's first.")
+  private int failedNodeCount = 3;
 
   @Option(
       names = "--recovery-time",
-      description = "Load after each restart. Clients return to a node after 30 s.")
+      description = "Load after each restart. Clients return to a node within 30 s.")
   private Duration recoveryTime = Duration.ofSeconds(30);
 
   @Override
@@ -52,6 +67,18 @@ public final class FailoverCommand extends NightlyCommand {
   }
 
   @Override
+  boolean needsPeerProxy() {
+    return faults.stream().anyMatch(FailoverFault::needsPeerProxy);
+  }
+
+  @Override
+  void prepareCluster(LocalCluster cluster) throws IOException {
+    if (faults.contains(FailoverFault.SLOW_SYNCS)) {
+      HostFaults.installLibrary(cluster.getDirectory(), cluster.getProcesses(ProcessRole.INDEX));
+    }
+  }
+
+  @Override
   void reportFigures(ScenarioContext context, String prefix, Map<String, Number> figures) {
     super.reportFigures(context, prefix, Maps.filterKeys(figures, "listings_per_second"::equals));
     reportGaps(context, prefix + "no_fault", figures);
@@ -59,26 +86,45 @@ public final class FailoverCommand extends NightlyCommand {
 
   @Override
   void measureFaults(ScenarioContext context, NightlyMeasurement load) throws IOException {
-    for (NodeFault fault : faults) {
+    var quiet = new LatencyTimeline(System.nanoTime());
+    long termSum = sumTerms(awaitLeaders(context));
+    var unused = quiet.observeLoad(load).run(FAULT_RUN_DURATION);
+    quiet.putFigures(context, "no_fault", Duration.ZERO);
+    context.putFigure("no_fault_election_count", sumTerms(awaitLeaders(context)) - termSum);
+    for (FailoverFault fault : faults) {
       List<NodeStatus> nodes = new ArrayList<>(awaitLeaders(context).getNodesList());
       nodes.sort(Comparator.comparing(NodeStatus::getLeadsSequencer).reversed());
-      for (NodeStatus node : nodes) {
+      for (NodeStatus node : Iterables.limit(nodes, failedNodeCount)) {
         measureFault(context, load, fault, node.getNodeId());
       }
     }
   }
 
+  private static long sumTerms(ClusterStatus status) {
+    return status.getNodes(0).getGroupsList().stream().mapToLong(group -> group.getTerm()).sum();
+  }
+
   private void measureFault(
-      ScenarioContext context, NightlyMeasurement load, NodeFault fault, int nodeId)
+      ScenarioContext context, NightlyMeasurement load, FailoverFault fault, int nodeId)
       throws IOException {
     boolean leadsSequencer = awaitLeaders(context).getNodes(nodeId).getLeadsSequencer();
-    String name = fault + (leadsSequencer ? "_sequencer_node_" : "_node_") + nodeId;
-    ClusterProcess node = context.getIndexNode(nodeId);
-    CompletableFuture<Void> injection = fault.injectAfter(FAULT_DELAY, node);
-    reportGaps(context, name, load.run(FAULT_RUN_DURATION));
-    injection.join();
-    node.resume();
-    node.start();
+    String name =
+        fault.toString().replace('-', '_')
+            + (leadsSequencer ? "_sequencer_node_" : "_node_")
+            + nodeId;
+    var timeline = new LatencyTimeline(System.nanoTime() + FAULT_DELAY.toNanos());
+    CompletableFuture<Closeable> injection =
+        CompletableFuture.supplyAsync(
+            () -> fault.injectFault(context, nodeId),
+            CompletableFuture.delayedExecutor(FAULT_DELAY.toNanos(), TimeUnit.NANOSECONDS));
+    try {
+      reportGaps(context, name, timeline.observeLoad(load).run(FAULT_RUN_DURATION));
+    } finally {
+      timeline.formatLines().forEach(context::logProgress);
+      injection.join().close();
+    }
+    timeline.putFigures(context, name, FAULT_DELAY.negated());
+    timeline.putFigures(context, name + "_late", SETTLE_DELAY);
     reportGaps(context, name + "_return", load.run(recoveryTime));
     context.getInspector().awaitRecovery();
   }

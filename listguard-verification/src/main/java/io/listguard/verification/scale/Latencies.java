@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjLongConsumer;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -12,6 +13,7 @@ final class Latencies {
   private volatile Map<String, Histogram> histograms = new ConcurrentHashMap<>();
 
   private final RateSchedule schedule;
+  private volatile ObjLongConsumer<String> observer = (name, startNanos) -> {};
   private volatile long intervalStartNanos = System.nanoTime();
 
   /**
@@ -25,7 +27,13 @@ final class Latencies {
     return schedule;
   }
 
+  /** {@code observer} gets the name and the start of each later call, when that ends. */
+  void setObserver(ObjLongConsumer<String> observer) {
+    this.observer = observer;
+  }
+
   void recordSince(String name, long startNanos) {
+    observer.accept(name, startNanos);
     histograms
         .computeIfAbsent(
             schedule.isExempt(startNanos - intervalStartNanos) ? "burst_" + name : name,

@@ -2,8 +2,7 @@ package io.listguard.verification.scale;
 
 import io.listguard.client.ListGuardException;
 import io.listguard.common.Futures;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
+import io.listguard.common.GcPauses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +54,7 @@ final class LightClients {
 
   /** Makes its calls while {@code disturbance} runs. A wrong answer ends the scenario. */
   Latency measureLatency(Runnable disturbance) {
-    long startGcMillis = readGcMillis();
+    long startGcMillis = GcPauses.readTotalMillis();
     var failureCount = new AtomicInteger();
     var listings =
         new OpenLoop(
@@ -71,15 +70,10 @@ final class LightClients {
     disturbance.run();
     creates.stopArrivals();
     return new Latency(
-        listings.stop(), creates.stop(), failureCount.get(), readGcMillis() - startGcMillis);
-  }
-
-  /** A concurrent collector reports its cycles beside its pauses. */
-  private static long readGcMillis() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .filter(collector -> !collector.getName().matches(".*(Cycles|Concurrent).*"))
-        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-        .sum();
+        listings.stop(),
+        creates.stop(),
+        failureCount.get(),
+        GcPauses.readTotalMillis() - startGcMillis);
   }
 
   private CompletableFuture<Void> createFile() {

@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 /** A way to fail a process under load. */
 enum NodeFault {
   KILL,
-  STOP,
   PAUSE;
 
   CompletableFuture<Void> injectAfter(Duration delay, ClusterProcess node) {
@@ -24,7 +23,6 @@ enum NodeFault {
     try {
       switch (this) {
         case KILL -> node.kill();
-        case STOP -> node.stop();
         case PAUSE -> node.pause();
       }
     } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.listguard.verification.scale;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.listguard.client.ListGuardClient;
+import io.listguard.s3api.S3Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
         "Offer three times the capacity and then half of it, and measure goodput and recovery.")
 public final class OverloadCommand extends ScenarioCommand {
   private static final int OVERLOAD_FACTOR = 3;
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(2);
   private static final int CLIENT_COUNT = 60;
   private static final int MAX_IN_FLIGHT_COUNT = 2_000_000;
   private static final long MAX_RECOVERED_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -106,6 +108,7 @@ public final class OverloadCommand extends ScenarioCommand {
     /** From the phase's start to that of its last call that failed or took over a second. */
     final LongAccumulator lastSlowStartNanos = new LongAccumulator(Math::max, 0);
 
+    private final LongAccumulator maxLatencyNanos = new LongAccumulator(Math::max, 0);
     private final ScenarioContext context;
     private final List<ListGuardClient> clients;
     private final GreedyJobs.Call call;
@@ -125,16 +128,39 @@ public final class OverloadCommand extends ScenarioCommand {
               callsPerSecond,
               MAX_IN_FLIGHT_COUNT,
               number -> startCall(number, phaseStartNanos));
-      sleepUninterruptibly(duration);
+      for (long leftNanos = duration.toNanos();
+          leftNanos > 0;
+          leftNanos = phaseStartNanos + duration.toNanos() - System.nanoTime()) {
+        logInterval(Duration.ofNanos(Math.min(leftNanos, LOG_INTERVAL.toNanos())));
+      }
       calls.stopArrivals();
       return calls;
+    }
+
+    /** Store requests without successes show work that was wasted. */
+    private void logInterval(Duration interval) {
+      int previousSuccessCount = successCount.get();
+      int previousFailureCount = failureCount.get();
+      long previousListCount = context.countStoreRequests(S3Operation.LIST);
+      sleepUninterruptibly(interval);
+      context.logProgress(
+          "%d calls succeeded in at most %d ms, %d failed, and the store answered %d LISTs"
+              .formatted(
+                  successCount.get() - previousSuccessCount,
+                  maxLatencyNanos.getThenReset() / 1_000_000,
+                  failureCount.get() - previousFailureCount,
+                  context.countStoreRequests(S3Operation.LIST) - previousListCount));
     }
 
     private CompletableFuture<Void> startCall(int number, long phaseStartNanos) {
       long startNanos = System.nanoTime();
       return LightClients.countFailure(
           call.start(clients.get(number % clients.size()), number)
-              .thenRun(successCount::incrementAndGet)
+              .thenRun(
+                  () -> {
+                    successCount.incrementAndGet();
+                    maxLatencyNanos.accumulate(System.nanoTime() - startNanos);
+                  })
               .whenComplete(
                   (unused, failure) -> {
                     if (failure != null

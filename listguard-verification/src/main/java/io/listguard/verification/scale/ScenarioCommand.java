@@ -1,5 +1,7 @@
 package io.listguard.verification.scale;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.listguard.common.Futures;
@@ -111,6 +113,13 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return false;
   }
 
+  boolean needsPeerProxy() {
+    return false;
+  }
+
+  /** Is called before the first start of the scenario's own cluster. */
+  void prepareCluster(LocalCluster cluster) throws IOException {}
+
   Duration getDefaultLag() {
     return Duration.ofSeconds(1);
   }
@@ -206,11 +215,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
     builder.setStoreNodeCount(hasExternalStore() ? 0 : 1);
 
     int exitStatus;
-    try (DelayProxy peerProxy = peerDelay == null ? null : new DelayProxy(peerDelay);
+    try (DelayProxy peerProxy =
+            peerDelay == null && !needsPeerProxy()
+                ? null
+                : new DelayProxy(requireNonNullElse(peerDelay, Duration.ZERO));
         LocalCluster cluster = builder.create()) {
       if (peerProxy != null) {
         peerProxy.routePeers(cluster.getProcesses(ProcessRole.INDEX));
       }
+      prepareCluster(cluster);
       cluster.start();
       command.commandLine().getErr().println("Started a cluster in " + outputDirectory);
       exitStatus = runAndReport(cluster, peerProxy);

@@ -197,6 +197,10 @@ final class ScenarioContext implements Closeable {
     return requireNonNull(cluster).getProcess(name);
   }
 
+  DelayProxy getPeerProxy() {
+    return requireNonNull(peerProxy);
+  }
+
   ClusterInspector getInspector() {
     return inspector;
   }
