@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Add.class,
       NodeCommand.Remove.class,
       NodeCommand.Replace.class,
+      NodeCommand.PrepareReboot.class,
       NodeCommand.ConfirmDisk.class
     })
 final class NodeCommand {
@@ -98,6 +99,24 @@ final class NodeCommand {
     void run(ListGuardClient client, Output output) throws IOException {
       changeMembers(client, createAddition(newNodeId, peerAddress).setRemovedNodeId(oldNodeId));
       output.printLine("Replaced node " + oldNodeId + " with node " + newNodeId + ".");
+    }
+  }
+
+  @Command(
+      name = "prepare-reboot",
+      description = {
+        "Make a node leave proof of its disk's state with the others at its next clean stop.",
+        "After the reboot it then votes without waiting for the nodes that are down."
+      })
+  static final class PrepareReboot extends ClientCommand {
+    @Parameters(paramLabel = "NODE_ID", description = ID_DESCRIPTION)
+    int nodeId;
+
+    @Override
+    void run(ListGuardClient client, Output output) throws IOException {
+      client.sendAdmin(
+          AdminRequest.newBuilder().setPrepareRebootNodeId(nodeId).build(), ADMIN_TIMEOUT);
+      output.printLine("Node " + nodeId + " seals its replicas at its next clean stop.");
     }
   }
 

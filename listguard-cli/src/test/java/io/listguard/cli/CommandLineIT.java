@@ -418,6 +418,24 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
   }
 
   @Test
+  void preparedRebootServesWithoutADeadNode() throws IOException {
+    LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER));
+    readOutput("listguard mkdir /sealed; " + AWAIT_RECOVERY);
+    cluster.getProcess("index-2").kill();
+    try {
+      readOutput("listguard node prepare-reboot 1");
+      cluster.getProcess("index-1").stop();
+      cluster.getProcess("index-1").deleteHighWaterMark();
+      cluster.getProcess("index-1").start();
+      cluster.getProcess("index-1").awaitReady();
+
+      assertThat(readOutput("listguard ls /")).contains("/sealed/");
+    } finally {
+      cluster.start();
+    }
+  }
+
+  @Test
   void confirmDiskEndsTheWaitForADeadNode() throws IOException {
     LocalCluster cluster = LocalCluster.open(directory.resolve(CLUSTER));
     readOutput("listguard mkdir /confirmed; " + AWAIT_RECOVERY);

@@ -121,14 +121,14 @@ public final class IndexNode {
                 ? configuredThreadCount
                 : Runtime.getRuntime().availableProcessors());
     signer = new TokenSigner(settings.get(NodeSettings.SECRET));
-    Duration electionTimeout = settings.get(ReplicationSettings.ELECTION_TIMEOUT);
+    Duration roundTimeout = ReplicationSettings.getRoundTimeout(settings);
     peers =
         new PeerChannels(
             scheduler,
             scheduler.clientLoops.getBalancer(),
             // Pings detect a failed node, and a busy one can be silent on these connections.
             createTransport(
-                scheduler.bulkLoops, electionTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
+                scheduler.bulkLoops, roundTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR)),
             this::getPeerAddresses,
             this::reportSequencerTerm,
             this::findSequencerRelay,
@@ -153,7 +153,7 @@ public final class IndexNode {
     replicas =
         ReplicaHost.open(
             createReplicationConfig(settings),
-            createTransport(scheduler.controlLoop, electionTimeout),
+            createTransport(scheduler.controlLoop, roundTimeout),
             services.getTransactions());
     auditLog =
         new AuditLog(
@@ -324,6 +324,7 @@ public final class IndexNode {
                 new RequestRecorder(
                     metrics, auditLog, new OutageExplainer(replicas::describeOutage, handler))));
     resources.register(clientServer::close);
+    replicas.setAvoidanceListener(clientServer::setAvoided);
     monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
 
     HostAndPort httpAddress = settings.get(NodeSettings.HTTP_ADDRESS);

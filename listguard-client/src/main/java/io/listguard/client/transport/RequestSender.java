@@ -23,21 +23,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests to the index nodes, with retries and failover. It uses one node, and so one
- * connection, until that node fails. Futures fail with a {@link
- * io.listguard.protocol.RequestException}, whose code is {@code OUTCOME_UNKNOWN} if and only if the
- * request may have changed something.
+ * Sends requests to the index nodes, with retries and failover. It uses one node until that node
+ * fails. Futures fail with a {@link io.listguard.protocol.RequestException}, whose code is {@code
+ * OUTCOME_UNKNOWN} if and only if the request may have changed something.
  */
 public final class RequestSender implements AutoCloseable {
-  /** After this time on another node, a client returns to its own, which rebalances the load. */
-  private static final Duration FAILBACK_DELAY = Duration.ofSeconds(30);
-
   private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(1);
 
   /** The latest timestamp that a node reported. {@code timestamp} is 0 before the first reply. */
   public record ClusterTime(long incarnation, long timestamp, long receivedNanos) {}
-
-  private record Failover(RpcChannel channel, long endNanos) {}
 
   private final Scheduler scheduler;
   private final Duration timeout;
@@ -46,7 +40,7 @@ public final class RequestSender implements AutoCloseable {
   private final AtomicReference<ClusterTime> clusterTime;
   private final Consumer<Request.Builder> decorator;
 
-  /** Has the failover and latency state. It is this sender, unless this is a view of it. */
+  /** Has the latency state. It is this sender, unless this is a view of it. */
   private final RequestSender origin;
 
   private final Set<Runnable> delayedReturns = ConcurrentHashMap.newKeySet();
@@ -56,7 +50,7 @@ public final class RequestSender implements AutoCloseable {
 
   private final HedgeBudget hedgeBudget;
   private final AtomicInteger lastCallId;
-  private volatile @Nullable Failover failover;
+  private final NodeSelector selector;
   private volatile long lastLatencyNanos;
 
   /**
@@ -76,6 +70,7 @@ public final class RequestSender implements AutoCloseable {
     decorator = request -> {};
     origin = this;
     hedgeBudget = new HedgeBudget(scheduler);
+    selector = new NodeSelector(scheduler);
     lastCallId = new AtomicInteger();
     deferredEndNanos = null;
   }
@@ -100,6 +95,7 @@ public final class RequestSender implements AutoCloseable {
     discoversNodes = origin.discoversNodes;
     nodes = origin.nodes;
     hedgeBudget = origin.hedgeBudget;
+    selector = origin.selector;
     lastCallId = origin.lastCallId;
     clusterTime = origin.clusterTime;
   }
@@ -195,16 +191,8 @@ public final class RequestSender implements AutoCloseable {
     return nodes.getChannels();
   }
 
-  /** Returns an index into {@code channels}. */
-  int getPreferredNode(List<RpcChannel> channels) {
-    Failover current = failover;
-    return current != null && scheduler.nanoTime() - current.endNanos() < 0
-        ? Math.max(0, channels.indexOf(current.channel()))
-        : 0;
-  }
-
-  void preferNode(RpcChannel channel) {
-    failover = new Failover(channel, scheduler.nanoTime() + FAILBACK_DELAY.toNanos());
+  NodeSelector getSelector() {
+    return selector;
   }
 
   void recordLatency(long nanos) {

@@ -47,6 +47,10 @@ final class RetriedCall {
   private final BitSet pendingNodes = new BitSet();
   private final long[] attemptStartNanos;
   private int nextNode;
+
+  /** The last node whose handshake outlasted an attempt, or -1. It is next once that has ended. */
+  private int connectingNode = -1;
+
   private int failureCount;
   private boolean mayHaveApplied;
   private boolean decided;
@@ -69,7 +73,7 @@ final class RetriedCall {
     this.policy = policy;
     this.channels = sender.getChannels();
     this.nodeCount = channels.size();
-    this.firstNode = sender.getPreferredNode(channels);
+    this.firstNode = sender.getSelector().selectFirstNode(channels);
     this.nextNode = firstNode;
     this.startNanos = scheduler.nanoTime();
     this.attemptStartNanos = new long[nodeCount];
@@ -85,21 +89,22 @@ final class RetriedCall {
     boolean hedging;
     long remainingNanos = getRemainingNanos();
     synchronized (this) {
-      hedging = !pendingNodes.isEmpty();
+      hedging = hasTrustedAttempt();
       if (decided
           || permanentFailure != null
           || pendingNodes.cardinality() == (policy.hedged() ? nodeCount : 1)
-          || (hedging && remainingNanos <= minAttemptNanos)) {
+          || (!pendingNodes.isEmpty() && remainingNanos <= minAttemptNanos)) {
         return;
       }
-      if (pendingNodes.cardinality() == 1
-          && !sender.getHedgeBudget().tryHedge(channels.get(pendingNodes.nextSetBit(0)))) {
+      node = selectNode();
+      if (node < 0
+          || (hedging
+              && pendingNodes.cardinality() == 1
+              && !sender.getHedgeBudget().tryHedge(channels.get(pendingNodes.nextSetBit(0))))) {
         cancelAttempt();
         nextAttempt = scheduler.scheduleTimeout(HedgeBudget.MIN_SILENCE, this::startAttempt);
         return;
       }
-      node = pendingNodes.nextClearBit(nextNode);
-      node = node < nodeCount ? node : pendingNodes.nextClearBit(0);
       pendingNodes.set(node);
       attemptStartNanos[node] = scheduler.nanoTime();
       nextNode = (node + 1) % nodeCount;
@@ -110,6 +115,39 @@ final class RetriedCall {
     }
     Duration timeout = Duration.ofNanos(Math.max(1, remainingNanos));
     sendAttempt(node, timeout, hedging);
+  }
+
+  /** An attempt that replaces those on suspected nodes is not a hedge. */
+  private boolean hasTrustedAttempt() {
+    return !pendingNodes.isEmpty()
+        && pendingNodes.stream().anyMatch(node -> !channels.get(node).isSuspected());
+  }
+
+  /** Suspicions can be outdated, so they count only until every node could have been tried. */
+  private int selectNode() {
+    if (connectingNode >= 0
+        && channels.get(connectingNode).getState() == RpcChannel.State.CONNECTED) {
+      nextNode = connectingNode;
+      connectingNode = -1;
+    }
+    int node =
+        failureCount < nodeCount
+            ? NodeSelector.findTrustedNode(channels, nextNode, pendingNodes)
+            : -1;
+    return node >= 0 ? node : NodeSelector.findNextNode(channels, nextNode, pendingNodes);
+  }
+
+  private void handleSuspicion() {
+    boolean replaceable;
+    synchronized (this) {
+      replaceable =
+          failureCount < nodeCount
+              && !hasTrustedAttempt()
+              && NodeSelector.findTrustedNode(channels, nextNode, pendingNodes) >= 0;
+    }
+    if (replaceable) {
+      startAttempt();
+    }
   }
 
   private void sendAttempt(int node, Duration timeout, boolean hedging) {
@@ -127,14 +165,16 @@ final class RetriedCall {
                 .setShedBefore(shedBefore)
                 .build());
     Futures.addCallback(
-        channels.get(node).call(RpcService.CLIENT, attempt, Response.parser(), timeout),
+        channels
+            .get(node)
+            .call(RpcService.CLIENT, attempt, Response.parser(), timeout, this::handleSuspicion),
         reply -> handleReply(node, reply),
         cause -> {
           // No call may succeed before an election ends, and each would try this node first.
           if (node == firstNode
               && cause instanceof RpcException e
               && e.getCode() == ErrorCode.UNAVAILABLE) {
-            sender.preferNode(channels.get((node + 1) % nodeCount));
+            sender.getSelector().preferNode(channels.get((node + 1) % nodeCount));
           }
           handleFailure(
               node,
@@ -154,7 +194,7 @@ final class RetriedCall {
         sender.recordLatency(scheduler.nanoTime() - attemptStartNanos[node]);
       }
       if (node != firstNode) {
-        sender.preferNode(channels.get(node));
+        sender.getSelector().preferNode(channels.get(node));
       }
     }
     if (response.hasFailure()) {
@@ -194,6 +234,9 @@ final class RetriedCall {
   /** Returns the outcome of the call if {@code failure} decides it. */
   private synchronized @Nullable Failure recordFailure(int node, Failure failure) {
     pendingNodes.clear(node);
+    if (channels.get(node).getState() == RpcChannel.State.CONNECTING) {
+      connectingNode = node;
+    }
     long attemptNanos = scheduler.nanoTime() - attemptStartNanos[node];
     if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       mayHaveApplied = true;

@@ -203,6 +203,19 @@ public final class SimulatedCluster<S> {
     electLeader(groups.get(world.getRandom().nextInt(groups.size())));
   }
 
+  /** Gives each group that the node leads to another node, if a quorum runs. */
+  public void moveLeadersFrom(int nodeId) {
+    SimulatedProcess demoted = getNode(nodeId).process();
+    List<Node<S>> successors =
+        findQuorum().stream().filter(node -> node.process() != demoted).toList();
+    for (SimulatedGroup group : groups) {
+      if (group.getLeader() == demoted && !successors.isEmpty()) {
+        Node<S> node = successors.get(world.getRandom().nextInt(successors.size()));
+        group.elect(node.process(), node.transactions());
+      }
+    }
+  }
+
   private void electMissingLeaders() {
     for (SimulatedGroup group : groups) {
       SimulatedProcess leader = group.getLeader();

@@ -8,19 +8,25 @@ import java.time.Duration;
  * (journal/014-cpu-starvation.md). Not thread-safe.
  */
 public final class AdaptiveTimeout {
-  /** The timeout is at most this multiple of its minimum. */
+  /** By default, the timeout is at most this multiple of its minimum. */
   public static final int MAX_FACTOR = 4;
 
   private static final int DELAY_FACTOR = 4;
   private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final long minTimeoutNanos;
+  private final long maxTimeoutNanos;
   private long windowStartNanos;
   private long maxDelayNanos;
   private long previousMaxDelayNanos;
 
   public AdaptiveTimeout(Duration minTimeout, long nowNanos) {
+    this(minTimeout, minTimeout.multipliedBy(MAX_FACTOR), nowNanos);
+  }
+
+  public AdaptiveTimeout(Duration minTimeout, Duration maxTimeout, long nowNanos) {
     minTimeoutNanos = minTimeout.toNanos();
+    maxTimeoutNanos = maxTimeout.toNanos();
     windowStartNanos = nowNanos;
   }
 
@@ -33,7 +39,7 @@ public final class AdaptiveTimeout {
   public long getTimeoutNanos(long nowNanos) {
     advanceWindow(nowNanos);
     long timeoutNanos = DELAY_FACTOR * Math.max(maxDelayNanos, previousMaxDelayNanos);
-    return Math.min(Math.max(timeoutNanos, minTimeoutNanos), MAX_FACTOR * minTimeoutNanos);
+    return Math.min(Math.max(timeoutNanos, minTimeoutNanos), maxTimeoutNanos);
   }
 
   private void advanceWindow(long nowNanos) {

@@ -22,6 +22,9 @@ record FrameHeader(int bodyLength, int callId, int type, int partCount) {
   static final int PING = 0x83;
   static final int PONG = 0x84;
 
+  /** The {@code callId} of a {@code PONG} from a server that callers should avoid. */
+  static final int AVOIDED_CALL_ID = 1;
+
   static FrameHeader readFrom(ByteBuf input) {
     return new FrameHeader(
         input.readInt(), input.readInt(), input.readUnsignedByte(), input.readUnsignedShort());

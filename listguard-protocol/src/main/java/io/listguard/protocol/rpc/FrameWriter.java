@@ -42,6 +42,10 @@ final class FrameWriter {
     writeFrame(type, 0, EMPTY);
   }
 
+  void writePong(boolean avoided) {
+    writeFrame(FrameHeader.PONG, avoided ? FrameHeader.AVOIDED_CALL_ID : 0, EMPTY);
+  }
+
   /** Throws {@code LIMIT_EXCEEDED}, having written nothing, if {@code body} fits no frame. */
   void writeFrame(int type, int callId, RpcMessage<?> body) {
     FrameHeader header = createHeader(type, callId, body);

@@ -47,6 +47,15 @@ final class NettyChannel implements RpcChannel {
   /** How long calls wait for a handshake with a server that has missed its heartbeat. */
   private static final long UNRESPONSIVE_WAIT_TICKS = 2;
 
+  /** A ping is sent after this part of the heartbeat timeout. */
+  private static final int PING_DIVISOR = 5;
+
+  /** A silent server is suspected after this part of the heartbeat timeout. */
+  private static final int SUSPICION_DIVISOR = 2;
+
+  /** A burst of new callers can delay a handshake by this many heartbeat timeouts. */
+  private static final int CONNECTING_FACTOR = 4;
+
   private static final int CONNECT_TIMEOUT_MILLIS = 2500;
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
       new WriteBufferWaterMark(96 << 20, 128 << 20);
@@ -63,12 +72,16 @@ final class NettyChannel implements RpcChannel {
   private @Nullable Connection connection;
   private boolean unresponsive;
   private boolean closed;
+  private volatile boolean suspected;
+  private volatile State state = State.DISCONNECTED;
+  private volatile boolean standbyAllowed;
 
   private record Call<T extends MessageLite>(
       RpcService service,
       RpcMessage<?> request,
       Parser<T> replyParser,
       long deadlineNanos,
+      Runnable onSuspected,
       CompletableFuture<RpcMessage<T>> result) {
 
     void complete(byte[] message, List<ByteBuffer> attachments) {
@@ -106,9 +119,25 @@ final class NettyChannel implements RpcChannel {
   @Override
   public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
       RpcService service, RpcMessage<?> request, Parser<T> replyParser, Duration timeout) {
+    return call(service, request, replyParser, timeout, () -> {});
+  }
+
+  @Override
+  public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
+      RpcService service,
+      RpcMessage<?> request,
+      Parser<T> replyParser,
+      Duration timeout,
+      Runnable onSuspected) {
     var result = new CompletableFuture<RpcMessage<T>>();
     var call =
-        new Call<>(service, request, replyParser, System.nanoTime() + timeout.toNanos(), result);
+        new Call<>(
+            service,
+            request,
+            replyParser,
+            System.nanoTime() + timeout.toNanos(),
+            onSuspected,
+            result);
     try {
       // Queued even on the loop itself, so that calls are sent in the order in which they were
       // made.
@@ -126,14 +155,48 @@ final class NettyChannel implements RpcChannel {
       connection.addCall(call);
     } else {
       try {
-        var created = new Connection(EventLoops.createSocket());
-        connection = created;
+        Connection created = createConnection();
         created.addCall(call);
         created.connect();
       } catch (RuntimeException e) {
         rejectCall(call, describeFailure(e));
       }
     }
+  }
+
+  private Connection createConnection() {
+    var created = new Connection(EventLoops.createSocket());
+    connection = created;
+    state = State.CONNECTING;
+    created.scheduleTick();
+    return created;
+  }
+
+  @Override
+  public void connect() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            if (!closed && connection == null) {
+              createConnection().connect();
+            }
+          });
+    }
+  }
+
+  @Override
+  public boolean isSuspected() {
+    return suspected;
+  }
+
+  @Override
+  public State getState() {
+    return state;
+  }
+
+  @Override
+  public boolean allowsStandby() {
+    return standbyAllowed;
   }
 
   private void rejectCall(Call<?> call, String reason) {
@@ -165,6 +228,7 @@ final class NettyChannel implements RpcChannel {
     private final Runnable tickTask = this::checkTimeouts;
     private int lastCallId;
     private boolean established;
+    private boolean avoided;
     private boolean tickScheduled;
     private long silentTicks;
 
@@ -232,6 +296,18 @@ final class NettyChannel implements RpcChannel {
           sendCall(lastCallId, call);
         }
         scheduleTick();
+        if (established && suspected) {
+          call.onSuspected.run();
+        }
+      }
+    }
+
+    private void setSuspected(boolean value) {
+      if (connection == this && suspected != value) {
+        suspected = value;
+        if (value) {
+          List.copyOf(calls.values()).forEach(call -> call.onSuspected.run());
+        }
       }
     }
 
@@ -271,11 +347,18 @@ final class NettyChannel implements RpcChannel {
         return;
       }
       // An earlier ping would add much load to a server whose replies are merely slow.
-      if (established && silentTicks == heartbeatTimeoutTicks / 3) {
+      if (established && silentTicks == Math.max(1, heartbeatTimeoutTicks / PING_DIVISOR)) {
         writer.writeEmptyFrame(FrameHeader.PING);
+      }
+      if (established && silentTicks >= heartbeatTimeoutTicks / SUSPICION_DIVISOR) {
+        setSuspected(true);
+      }
+      if (!established && silentTicks > CONNECTING_FACTOR * heartbeatTimeoutTicks) {
+        state = State.DISCONNECTED;
       }
       if (isHandshakeOverdue()) {
         unresponsive = true;
+        suspected = true;
         failCalls(call -> true, createFailure("no reply to the handshake"));
       }
       long now = System.nanoTime();
@@ -309,6 +392,8 @@ final class NettyChannel implements RpcChannel {
     private void abort(RequestException failure) {
       if (connection == this) {
         connection = null;
+        state = State.DISCONNECTED;
+        suspected = true;
         failCalls(call -> true, failure);
         if (socket.isRegistered()) {
           socket.close();
@@ -320,7 +405,12 @@ final class NettyChannel implements RpcChannel {
     boolean admitFrame(FrameHeader header) {
       int limit = established ? FrameHeader.MAX_BODY_LENGTH : FrameHeader.MAX_HANDSHAKE_LENGTH;
       checkFrame(header.bodyLength() <= limit, "the reply is not in the ListGuard protocol");
-      return header.type() != FrameHeader.PONG;
+      if (header.type() == FrameHeader.PONG) {
+        avoided = header.callId() == FrameHeader.AVOIDED_CALL_ID;
+        setSuspected(avoided);
+        return false;
+      }
+      return true;
     }
 
     @Override
@@ -341,12 +431,17 @@ final class NettyChannel implements RpcChannel {
       } else if (failure != null) {
         abort(failure);
       } else {
+        HandshakeReply reply = HandshakeReply.parseFrom(message);
         checkFrame(
-            WireVersions.CURRENT.contains(HandshakeReply.parseFrom(message).getWireVersion()),
+            WireVersions.CURRENT.contains(reply.getWireVersion()),
             "the server selected a wire version that was not offered");
         established = true;
         unresponsive = false;
+        state = State.CONNECTED;
+        standbyAllowed = reply.getStandbyAllowed();
+        avoided = reply.getAvoided();
         new LinkedHashMap<>(calls).forEach(this::sendCall);
+        setSuspected(avoided);
       }
     }
 
@@ -355,6 +450,9 @@ final class NettyChannel implements RpcChannel {
       if (silentTicks > 0) {
         heartbeatTimeout.recordDelay(silentTicks * TICK_NANOS, System.nanoTime());
         silentTicks = 0;
+        if (established) {
+          setSuspected(avoided);
+        }
       }
       super.channelRead(context, bytes);
     }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -77,6 +78,7 @@ public final class RpcServer implements AutoCloseable {
       ReplyBudget replyBudget,
       ChannelGroup connections,
       AtomicLong inFlightBytes,
+      AtomicBoolean avoided,
       EventLoops loops,
       EventLoops controlLoops) {}
 
@@ -99,6 +101,18 @@ public final class RpcServer implements AutoCloseable {
 
   public int getConnectionCount() {
     return context.connections.size();
+  }
+
+  /** Tells all callers whether to prefer other servers. Their requests are served either way. */
+  public void setAvoided(boolean avoided) {
+    if (context.avoided.getAndSet(avoided) != avoided) {
+      for (Channel socket : context.connections) {
+        ServerConnection connection = socket.pipeline().get(ServerConnection.class);
+        if (connection != null) {
+          connection.sendPong();
+        }
+      }
+    }
   }
 
   /** Closes the port and every connection, but not the event loops. */
@@ -185,6 +199,7 @@ public final class RpcServer implements AutoCloseable {
               replyBudget,
               new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true),
               new AtomicLong(),
+              new AtomicBoolean(),
               eventLoops,
               controlLoops);
       var connectionCount = new AtomicInteger();

@@ -34,6 +34,9 @@ final class ServerConnection extends FrameReader {
 
   private static final int MIN_LARGE_REQUEST_BYTES = 256 << 10;
 
+  /** Standby connections take about this part of the connection limit at most. */
+  private static final int STANDBY_LIMIT_DIVISOR = 4;
+
   private final RpcServer.Context server;
   private final Channel socket;
   private final int connectionNumber;
@@ -46,6 +49,7 @@ final class ServerConnection extends FrameReader {
 
   private int lastIntervalNumber = -1;
   private @Nullable Principal principal;
+  private boolean established;
   private boolean limited;
   private int callCount;
   private long lastPongNanos = System.nanoTime();
@@ -74,7 +78,7 @@ final class ServerConnection extends FrameReader {
       return true;
     }
     if (header.type() == FrameHeader.PING) {
-      writer.writeEmptyFrame(FrameHeader.PONG);
+      writePong();
       return false;
     }
     try {
@@ -173,19 +177,40 @@ final class ServerConnection extends FrameReader {
               .build();
       limited = !principal.getIndexNode();
       handshakeTimeout.cancel(false);
-      var reply = RpcMessage.of(HandshakeReply.newBuilder().setWireVersion(wireVersion).build());
-      Runnable sendReply = () -> writer.writeFrame(FrameHeader.REPLY, header.callId(), reply);
       balanced = !handshake.getControl() || !principal.getIndexNode();
       // The caller sends nothing before the reply, so no call starts on the handshake's loop.
       loop.moveTo(
           (balanced ? server.loops() : server.controlLoops())
               .getBalancer()
               .selectLoop(connectionNumber),
-          sendReply);
+          () -> writeHandshakeReply(header, wireVersion));
     } catch (RequestException e) {
       writeFailure(header, e);
       writer.flush();
       socket.close();
+    }
+  }
+
+  private void writeHandshakeReply(FrameHeader handshake, int wireVersion) {
+    established = true;
+    var reply =
+        HandshakeReply.newBuilder()
+            .setWireVersion(wireVersion)
+            .setAvoided(server.avoided().get())
+            .setStandbyAllowed(
+                server.connections().size()
+                    < server.limits().maxConnections() / STANDBY_LIMIT_DIVISOR);
+    writer.writeFrame(FrameHeader.REPLY, handshake.callId(), RpcMessage.of(reply.build()));
+  }
+
+  /** Tells the caller whether to avoid this server. Any thread may call it. */
+  void sendPong() {
+    loop.execute(this::writePong);
+  }
+
+  private void writePong() {
+    if (established) {
+      writer.writePong(server.avoided().get());
     }
   }
 
@@ -259,7 +284,7 @@ final class ServerConnection extends FrameReader {
         && getIncompleteFrame() != null
         && System.nanoTime() - lastPongNanos > PONG_INTERVAL_NANOS) {
       lastPongNanos = System.nanoTime();
-      writer.writeEmptyFrame(FrameHeader.PONG);
+      writePong();
     }
     if (balanced) {
       followBalancer();

@@ -115,6 +115,52 @@ class RpcTest {
   }
 
   @Test
+  void avoidedServerIsSuspectedByOldAndNewCallersAndStillAnswers() {
+    RpcChannel channel = openChannel("client");
+    var suspicion = new CompletableFuture<Void>();
+    var delayed = sendObservedText(channel, "delay", suspicion);
+    awaitConnection(channel);
+    assertThat(channel.isSuspected()).isFalse();
+
+    server.setAvoided(true);
+    await().until(suspicion::isDone);
+    RpcChannel later = openChannel("client");
+    later.connect();
+    await().until(later::isSuspected);
+    assertThat(later.getState()).isEqualTo(RpcChannel.State.CONNECTED);
+    release.complete(null);
+    assertThat(delayed.join().message().getValue()).isEqualTo("delay");
+
+    server.setAvoided(false);
+    await().until(() -> !channel.isSuspected() && !later.isSuspected());
+  }
+
+  @Test
+  void silentServerIsSuspectedBeforeItsCallsFailAndASlowHandlerIsNot() {
+    RpcChannel channel = openChannel("node", Duration.ofSeconds(2));
+    awaitConnection(channel);
+    var suspicion = new CompletableFuture<Void>();
+    var delayed = sendObservedText(channel, "delay", suspicion);
+    await().during(Duration.ofMillis(1500)).until(() -> !suspicion.isDone());
+
+    var released = suspicion.thenRun(() -> release.complete(null));
+    var blocked = sendText(channel, "block event loop");
+    assertThat(blocked.join()).isEqualTo("block event loop");
+    assertThat(CompletableFuture.allOf(released, delayed)).succeedsWithin(TIMEOUT);
+    assertThat(channel.isSuspected()).isFalse();
+  }
+
+  private static CompletableFuture<RpcMessage<StringValue>> sendObservedText(
+      RpcChannel channel, String text, CompletableFuture<Void> suspicion) {
+    return channel.call(
+        RpcService.CLIENT,
+        RpcMessage.of(StringValue.of(text)),
+        StringValue.parser(),
+        TIMEOUT,
+        () -> suspicion.complete(null));
+  }
+
+  @Test
   void matchesConcurrentRepliesToTheirCalls() {
     RpcChannel channel = openChannel("node");
     var delayed = sendText(channel, "delay");

@@ -1,12 +1,18 @@
 package io.listguard.server.replication;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.alipay.sofa.jraft.core.State;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.topology.Members;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides when a replica campaigns, resigns or transfers its leadership. It affects only liveness:
@@ -17,7 +23,7 @@ import java.util.Optional;
  * cannot reach the leader never disturbs it.
  */
 final class ElectionDriver {
-  /** How many election timeouts a term lasts before it can move to a preferred member. */
+  /** How many round timeouts a term lasts before it can move to a preferred member. */
   private static final int BALANCE_DELAY_FACTOR = 4;
 
   /** The groups move over this many more timeouts, so a restarted JVM warms up on one at a time. */
@@ -25,7 +31,7 @@ final class ElectionDriver {
 
   private static final int MAX_BACKOFF_SHIFT = 4;
 
-  /** In election timeouts. SOFAJRaft waits 0.6 of one before it repeats a failed call. */
+  /** In round timeouts. SOFAJRaft waits 0.6 of one before it repeats a failed call. */
   private static final int STALL_CHECK_FACTOR = 4;
 
   /** How many committed entries a successor may not have applied yet. */
@@ -47,6 +53,10 @@ final class ElectionDriver {
   private int ticksWithoutQuorum;
   private volatile long lastBalanceNanos;
   private int transferCount;
+
+  /** The followers that could have taken over at the last check of the followers. */
+  private volatile Set<Integer> readyFollowerIds = Set.of();
+
   private volatile long lastStallCheckNanos = System.nanoTime();
 
   ElectionDriver(Replica replica, RaftNode node, StallDetector stallDetector, HostContext host) {
@@ -55,7 +65,7 @@ final class ElectionDriver {
     this.node = node;
     this.peers = host.peers();
     this.nodeId = host.config().nodeId();
-    this.timeoutNanos = host.electionTimeout().toNanos();
+    this.timeoutNanos = host.roundTimeout().toNanos();
     // Group 0, which every call needs, moves last.
     int groupCount = host.config().groupCount();
     this.balanceOffsetNanos =
@@ -85,6 +95,7 @@ final class ElectionDriver {
 
   synchronized void recordLeader() {
     leaderlessTermCount = 0;
+    readyFollowerIds = Set.of();
     lastBalanceNanos = System.nanoTime();
   }
 
@@ -102,6 +113,7 @@ final class ElectionDriver {
         : ticksWithoutQuorum == 0
             && isQuorumReachable()
             && !isStallCheckDue()
+            && !peers.isDemoted(nodeId)
             && replica.getMembers().allIds().get(0) == nodeId;
   }
 
@@ -110,8 +122,8 @@ final class ElectionDriver {
     RaftLeadership leadership = replica.getLeadership();
     if (leadership != null) {
       checkQuorum(leadership);
-      checkFollowers(leadership);
       balanceLeader();
+      checkFollowers(leadership);
       return;
     }
     ticksWithoutQuorum = 0;
@@ -132,7 +144,7 @@ final class ElectionDriver {
     voters.put(nodeId, ownState);
     voters.values().removeIf(state -> state.getHasLeader() || !state.getMayVote());
     if (!replica.getMembers().hasQuorum(voters::containsKey)
-        || !selectCandidate(replica.getMembers().allIds(), voters).equals(Optional.of(nodeId))
+        || !selectCandidate(rankMembers(), voters).equals(Optional.of(nodeId))
         || replica.getTerm() != ownState.getTerm()
         || replica.getState().getHasLeader()) {
       return;
@@ -147,6 +159,13 @@ final class ElectionDriver {
     node.startElection(term);
   }
 
+  /** Returns the members in order of preference as the leader, a demoted one last. */
+  private List<Integer> rankMembers() {
+    Map<Boolean, List<Integer>> idsByDemotion =
+        replica.getMembers().allIds().stream().collect(partitioningBy(peers::isDemoted));
+    return Stream.of(false, true).map(idsByDemotion::get).flatMap(List::stream).toList();
+  }
+
   private boolean isQuorumReachable() {
     return replica.getMembers().hasQuorum(peers::isReachable);
   }
@@ -154,7 +173,7 @@ final class ElectionDriver {
   private void checkQuorum(RaftLeadership leadership) {
     // Counting ticks, not time, excludes pauses of this process.
     ticksWithoutQuorum = isQuorumReachable() ? 0 : ticksWithoutQuorum + 1;
-    if (ticksWithoutQuorum * ReplicaHost.TICK_INTERVAL.toNanos() > timeoutNanos) {
+    if (ticksWithoutQuorum * Peer.PING_INTERVAL.toNanos() > timeoutNanos) {
       leadership.resign("no quorum is reachable");
     }
   }
@@ -165,8 +184,10 @@ final class ElectionDriver {
 
   /** Only a new term restarts the replication to a stalled follower. */
   private void checkFollowers(RaftLeadership leadership) {
-    if (isStallCheckDue()) {
+    if (isStallCheckDue() && !leadership.getEnd().isDone()) {
+      ReplicaState ownState = replica.getState();
       Map<Integer, ReplicaState> followers = queryStates(replica.getMembers().listOthers(nodeId));
+      readyFollowerIds = findReadyFollowers(ownState, followers);
       // A follower that a move has taken out of the configuration rightly gets no calls.
       followers.keySet().retainAll(replica.getMembers().targetIds());
       List<Integer> stalledIds = stallDetector.findStalledFollowers(replica.getState(), followers);
@@ -179,7 +200,14 @@ final class ElectionDriver {
 
   private void balanceLeader() {
     Members members = replica.getMembers();
-    List<Integer> preferredIds = members.allIds().stream().takeWhile(id -> id != nodeId).toList();
+    List<Integer> preferredIds = rankMembers().stream().takeWhile(id -> id != nodeId).toList();
+    if (peers.isDemoted(nodeId) && !members.isMoving()) {
+      // A query over slow links would take as long as the transfer.
+      if (!transferToFirst(preferredIds, readyFollowerIds)) {
+        transferLeadership(preferredIds);
+      }
+      return;
+    }
     long now = System.nanoTime();
     // The delay grows, so that a node that keeps failing does not keep getting its groups back.
     long delayNanos =
@@ -194,20 +222,31 @@ final class ElectionDriver {
   }
 
   /** Starts a transfer to the first of {@code successorIds} that can serve at once, if any. */
+  @CanIgnoreReturnValue
   boolean transferLeadership(List<Integer> successorIds) {
     ReplicaState ownState = replica.getState();
-    Map<Integer, ReplicaState> states = queryStates(successorIds);
-    for (int successorId : successorIds) {
-      ReplicaState state = states.get(successorId);
-      if (state != null
-          && state.getMayCampaign()
-          && state.getLastTerm() == ownState.getTerm()
-          && state.getAppliedIndex() + MAX_SUCCESSOR_LAG >= ownState.getAppliedIndex()) {
-        node.transferLeadership(successorId);
-        return true;
-      }
-    }
-    return false;
+    return transferToFirst(successorIds, findReadyFollowers(ownState, queryStates(successorIds)));
+  }
+
+  /** {@code ownState} must be older than {@code states}. */
+  private static Set<Integer> findReadyFollowers(
+      ReplicaState ownState, Map<Integer, ReplicaState> states) {
+    return Set.copyOf(
+        Maps.filterValues(
+                states,
+                state ->
+                    state.getMayCampaign()
+                        && state.getLastTerm() == ownState.getTerm()
+                        && state.getAppliedIndex() + MAX_SUCCESSOR_LAG
+                            >= ownState.getAppliedIndex())
+            .keySet());
+  }
+
+  private boolean transferToFirst(List<Integer> successorIds, Set<Integer> readyIds) {
+    Optional<Integer> successorId =
+        successorIds.stream().filter(readyIds::contains).filter(peers::isReachable).findFirst();
+    successorId.ifPresent(node::transferLeadership);
+    return successorId.isPresent();
   }
 
   private Map<Integer, ReplicaState> queryStates(List<Integer> nodeIds) {

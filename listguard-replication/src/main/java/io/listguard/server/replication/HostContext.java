@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
  */
 record HostContext(
     ReplicationConfig config,
-    Duration electionTimeout,
+    Duration roundTimeout,
     SharedLog log,
     HighWaterMark mark,
     StorageEngine engine,

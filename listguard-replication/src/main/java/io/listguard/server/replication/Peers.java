@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.Message;
 import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
+import io.listguard.protocol.rpc.AdaptiveTimeout;
 import io.listguard.protocol.rpc.RpcException;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.rpc.RpcService;
@@ -35,14 +36,21 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls the nodes of the topology, this one included, and exchanges topologies with them. */
 final class Peers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
   private final ReplicationConfig config;
   private final RpcTransport transport;
   private final TopologyStore topology;
   private final long fingerprint;
-  private final Duration electionTimeout;
+  private final Duration roundTimeout;
+  private final Duration maxPingTimeout;
+  private final SlowNodeDetector slowNodes;
+  private volatile OptionalInt demotedId = OptionalInt.empty();
   private final Map<Integer, Peer> peersById = new ConcurrentHashMap<>();
   private volatile ImmutableSortedMap<Integer, HostAndPort> addresses;
 
@@ -51,7 +59,10 @@ final class Peers implements AutoCloseable {
     this.transport = transport;
     this.topology = topology;
     this.fingerprint = config.computeFingerprint();
-    this.electionTimeout = config.settings().get(ReplicationSettings.ELECTION_TIMEOUT);
+    this.roundTimeout = ReplicationSettings.getRoundTimeout(config.settings());
+    this.maxPingTimeout = roundTimeout.multipliedBy(AdaptiveTimeout.MAX_FACTOR);
+    // A reply is in transit for one timeout at most, and then counts for another.
+    this.slowNodes = new SlowNodeDetector(config.nodeId(), maxPingTimeout.multipliedBy(2));
     this.addresses = resolveAddresses();
   }
 
@@ -131,11 +142,16 @@ final class Peers implements AutoCloseable {
   /** Returns the states of the replicas that answer, by node id. Never fails. */
   CompletableFuture<Map<Integer, ReplicaState>> queryStates(
       int groupId, Collection<Integer> nodeIds) {
+    return queryStates(newRequest(RaftRequest.Type.GET_STATE, groupId), nodeIds);
+  }
+
+  CompletableFuture<Map<Integer, ReplicaState>> queryStates(
+      RaftRequest.Builder query, Collection<Integer> nodeIds) {
     Map<Integer, ReplicaState> states = new ConcurrentHashMap<>();
     return Futures.mapAll(
             nodeIds.stream().filter(this::isReachable).toList(),
             nodeId ->
-                call(nodeId, newRequest(RaftRequest.Type.GET_STATE, groupId), electionTimeout)
+                call(nodeId, query.clone(), roundTimeout)
                     .thenAccept(reply -> states.put(nodeId, reply.getReplicaState())))
         .handle((ignored, failure) -> states);
   }
@@ -153,12 +169,52 @@ final class Peers implements AutoCloseable {
     addresses.forEach(
         (nodeId, address) ->
             peersById
-                .computeIfAbsent(nodeId, id -> new Peer(id, transport, address, electionTimeout))
-                .refreshState(timeout -> sendPing(nodeId, timeout)));
+                .computeIfAbsent(
+                    nodeId, id -> new Peer(id, transport, address, createPingTimeout()))
+                .refreshState(() -> sendPing(nodeId)));
+    refreshDemotion();
   }
 
-  private CompletableFuture<NodeState> sendPing(int nodeId, Duration timeout) {
-    return call(nodeId, newRequest(RaftRequest.Type.PING, 0), timeout)
+  private AdaptiveTimeout createPingTimeout() {
+    return new AdaptiveTimeout(
+        config.settings().get(ReplicationSettings.ELECTION_TIMEOUT),
+        maxPingTimeout,
+        System.nanoTime());
+  }
+
+  private void refreshDemotion() {
+    slowNodes.updateVote(Maps.transformValues(peersById, Peer::getHistory), System.nanoTime());
+    List<Integer> votes =
+        getReachableNodes().values().stream()
+            .filter(NodeState::hasSlowNodeId)
+            .map(NodeState::getSlowNodeId)
+            .toList();
+    OptionalInt previousId = demotedId;
+    demotedId = SlowNodeDetector.findDemotedNode(votes, addresses.size());
+    if (!demotedId.equals(previousId)) {
+      previousId.ifPresent(nodeId -> LOG.info("Node {} is no longer demoted", nodeId));
+      demotedId.ifPresent(nodeId -> LOG.warn("Node {} is demoted, because it is slow", nodeId));
+    }
+  }
+
+  /** Returns the node that this one votes to demote. */
+  OptionalInt getSlowNodeId() {
+    return slowNodes.getVote();
+  }
+
+  boolean isDemoted(int nodeId) {
+    OptionalInt current = demotedId;
+    return current.isPresent() && current.getAsInt() == nodeId;
+  }
+
+  /** Returns whether this node reaches at most half of the nodes that have not failed. */
+  boolean isIsolated() {
+    long reachableCount = addresses.keySet().stream().filter(this::isReachable).count();
+    return reachableCount <= addresses.keySet().stream().filter(this::isTemporarilyDown).count();
+  }
+
+  private CompletableFuture<NodeState> sendPing(int nodeId) {
+    return call(nodeId, newRequest(RaftRequest.Type.PING, 0), maxPingTimeout)
         .thenApply(
             reply -> {
               if (reply.hasTopology()) {

@@ -65,7 +65,7 @@ final class RaftNode {
     this.groupName = "g%s-%x".formatted(groupId, (int) host.config().computeFingerprint());
     ReplicatorWakeups.registerGroup(groupName);
     this.self = PeerIds.toPeerId(host.config().nodeId());
-    this.fallbackTimeout = host.electionTimeout().multipliedBy(FALLBACK_TIMEOUT_FACTOR);
+    this.fallbackTimeout = host.roundTimeout().multipliedBy(FALLBACK_TIMEOUT_FACTOR);
     this.node = new NodeImpl(groupName, self);
     this.snapshotDirectory = snapshotDirectory;
     this.snapshots =

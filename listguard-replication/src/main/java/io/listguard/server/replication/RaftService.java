@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Futures;
+import io.listguard.common.GcPauses;
 import io.listguard.common.Settings;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
@@ -78,7 +79,22 @@ final class RaftService {
       throw createUnavailableError(request.getGroupId(), "has no replica on this node");
     }
     return switch (request.getType()) {
-      case GET_STATE -> createReply(response.setReplicaState(replica.getState()));
+      case GET_STATE -> {
+        boolean sealMatched =
+            request.hasSeal() && replica.getSeals().consumeSeal(request.getSeal());
+        yield createReply(
+            response.setReplicaState(replica.getState().toBuilder().setSealMatched(sealMatched)));
+      }
+      case RESERVE_SEAL -> {
+        replica.checkRunning();
+        yield createReply(
+            response.setReservationId(
+                replica.getSeals().reserveSeal(request.getSeal().getNodeId())));
+      }
+      case DEPOSIT_SEAL -> {
+        replica.getSeals().depositSeal(request.getSeal());
+        yield createReply(response);
+      }
       case GET_TERM -> {
         replica.checkRunning();
         yield createReply(response.setTerm(replica.getTerm()));
@@ -108,7 +124,10 @@ final class RaftService {
         configuredState.toBuilder()
             .setTopologyVersion(host.topology().get().getVersion())
             .setDiskLow(diskLow.getAsBoolean())
+            .setSyncAgeMillis(host.log().getSyncAge().toMillis())
+            .setPauseMillis(GcPauses.readTotalMillis())
             .setAwaitingReplicas(replicas.values().stream().anyMatch(Replica::needsStates));
+    host.peers().getSlowNodeId().ifPresent(state::setSlowNodeId);
     for (int groupId = 0; groupId < host.config().groupCount(); groupId++) {
       Replica replica = replicas.get(groupId);
       RaftLeadership leadership = replica == null ? null : replica.getLeadership();

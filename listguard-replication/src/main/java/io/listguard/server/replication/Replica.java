@@ -64,6 +64,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private final ElectionDriver elections;
   private final MoveDriver moves;
   private final LogRetention retention;
+  private final SealStore seals = new SealStore();
   private final StallDetector stallDetector = new StallDetector();
   private final EntryBacklog unappliedEntries = new EntryBacklog();
   private final Executor appendExecutor;
@@ -186,6 +187,15 @@ final class Replica implements RpcFactoryAdapter.Sender {
             || !elections.transferLeadership(members.targetIds()))) {
       moves.runTick(leadership, members);
     }
+  }
+
+  SealStore getSeals() {
+    return seals;
+  }
+
+  /** Requires that the replica is closed. Blocks. */
+  boolean depositSeal() {
+    return restartRule.depositSeal();
   }
 
   boolean needsStates() {

@@ -56,6 +56,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -87,6 +88,8 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   private CompletableFuture<Void> maintenance = completedFuture(null);
   private volatile long rebuildBytes;
   private volatile boolean diskLow;
+  private volatile boolean rebootPlanned;
+  private volatile Consumer<Boolean> avoidanceListener = avoided -> {};
 
   private ReplicaHost(HostContext context, Closer resources) {
     this.context = context;
@@ -156,7 +159,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     resources.register(() -> stopExecutor(executor));
     return new HostContext(
         config,
-        settings.get(ReplicationSettings.ELECTION_TIMEOUT),
+        ReplicationSettings.getRoundTimeout(settings),
         log,
         mark,
         engine,
@@ -169,6 +172,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   private void openReplicas() {
+    resources.register(this::depositSeals);
     resources.register(() -> runInParallel(replicas.values(), Replica::close));
     applyTopology();
     Futures.addCallback(context.failure(), this::stopReplicas, this::stopReplicas);
@@ -224,22 +228,59 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   /** Starts recovery and elections. Call it once the other members can reach {@link #handle}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // runTick reports its own failures.
   public void start() {
-    ticker.scheduleWithFixedDelay(this::runTick, 0, TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    scheduleTicks(Peer.PING_INTERVAL, this::runPingTick);
+    scheduleTicks(TICK_INTERVAL, this::runMaintenanceTick);
   }
 
-  private void runTick() {
-    try {
-      context.peers().refreshPeers();
-      coordinator.scheduleTick();
-      replicas.values().forEach(Replica::scheduleTick);
-      if (maintenance.isDone()) {
-        maintenance.join();
-        maintenance = CompletableFuture.runAsync(this::runMaintenance, context.blockingExecutor());
-      }
-    } catch (RuntimeException | Error e) {
-      context.failure().complete(e);
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.
+  private void scheduleTicks(Duration interval, Runnable tick) {
+    Runnable task =
+        () -> {
+          try {
+            tick.run();
+          } catch (RuntimeException | Error e) {
+            context.failure().complete(e);
+          }
+        };
+    ticker.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void runPingTick() {
+    context.peers().refreshPeers();
+    replicas.values().forEach(Replica::scheduleTick);
+    avoidanceListener.accept(isDemoted() || context.peers().isIsolated());
+  }
+
+  private void runMaintenanceTick() {
+    coordinator.scheduleTick();
+    if (maintenance.isDone()) {
+      maintenance.join();
+      maintenance = CompletableFuture.runAsync(this::runMaintenance, context.blockingExecutor());
+    }
+  }
+
+  /** After each round of pings, {@code listener} is told whether clients should use other nodes. */
+  public void setAvoidanceListener(Consumer<Boolean> listener) {
+    avoidanceListener = listener;
+  }
+
+  /** Returns whether a majority of the nodes finds this one slow. */
+  public boolean isDemoted() {
+    return context.peers().isDemoted(context.config().nodeId());
+  }
+
+  /** Makes {@link #close} leave a seal of each replica with another member. */
+  public void prepareReboot() {
+    rebootPlanned = true;
+  }
+
+  private void depositSeals() {
+    if (rebootPlanned && !context.failure().isDone()) {
+      var sealedCount = new AtomicInteger();
+      runInParallel(
+          replicas.values(), replica -> sealedCount.addAndGet(replica.depositSeal() ? 1 : 0));
+      LOG.info("Sealed {} of {} replicas for a reboot", sealedCount, replicas.size());
     }
   }
 
@@ -280,6 +321,10 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   /** Returns the conditions that may need an operator. Does not block. */
   public List<String> listWarnings() {
     List<String> warnings = new ArrayList<>(listWaitReasons());
+    if (isDemoted()) {
+      warnings.add(
+          "The node is demoted, because its pings or syncs are much slower than the others'");
+    }
     if (diskLow && replicas.size() < context.config().groupCount()) {
       warnings.add(
           "The node accepts no more replicas until its disk has %d MiB free"
@@ -302,11 +347,14 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::reportTerm);
   }
 
-  /** Returns {@link Topologies#findRelay} for this node, unless that member is down. */
+  /** Returns {@link Topologies#findRelay} for this node, unless that member is down or demoted. */
   public OptionalInt findRelay(int groupId) {
     OptionalInt relayId =
         Topologies.findRelay(context.topology().get(), groupId, context.config().nodeId());
-    return relayId.isPresent() && isNodeDown(relayId.getAsInt()) ? OptionalInt.empty() : relayId;
+    return relayId.isPresent()
+            && (isNodeDown(relayId.getAsInt()) || context.peers().isDemoted(relayId.getAsInt()))
+        ? OptionalInt.empty()
+        : relayId;
   }
 
   /** Returns the rows of this node's replica of a group, if it has one. */
@@ -391,7 +439,10 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
     return context.failure().copy();
   }
 
-  /** Transfers this node's leaderships and stops its replicas. The high-water mark stays. */
+  /**
+   * Transfers this node's leaderships and stops its replicas. The high-water mark stays, unless a
+   * seal replaces it.
+   */
   @Override
   public synchronized void close() {
     if (ticker.isShutdown()) {
@@ -408,7 +459,7 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   }
 
   private void retireReplica(Replica replica) {
-    long deadlineNanos = System.nanoTime() + context.electionTimeout().multipliedBy(2).toNanos();
+    long deadlineNanos = System.nanoTime() + context.roundTimeout().multipliedBy(2).toNanos();
     if (replica.retire()) {
       while (replica.findLeader().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));

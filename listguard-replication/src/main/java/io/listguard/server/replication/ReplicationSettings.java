@@ -1,7 +1,9 @@
 package io.listguard.server.replication;
 
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import io.listguard.common.Setting;
+import io.listguard.common.Settings;
 import io.listguard.common.ValueType;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +21,8 @@ public final class ReplicationSettings {
           ValueType.DURATION.filter(
               "a duration from 100ms to 1m",
               timeout -> timeout.toMillis() >= 100 && timeout.toMillis() <= 60_000),
-          "750ms",
-          "How long a node may be silent before its groups elect other leaders.");
+          "400ms",
+          "How long a node may be silent before its groups elect other leaders. Slow pings extend it.");
   public static final Setting<Duration> REBUILD_DELAY =
       new Setting<>(
           "replication.rebuild-delay",
@@ -80,5 +82,15 @@ public final class ReplicationSettings {
           BLOCK_CACHE_SIZE,
           WRITE_BUFFER_SIZE);
 
+  private static final Duration MIN_ROUND_TIMEOUT = Duration.ofMillis(750);
+
   private ReplicationSettings() {}
+
+  /**
+   * Returns the time allowed for one election or query, which includes syncs. The other timers of
+   * replication are multiples of it.
+   */
+  public static Duration getRoundTimeout(Settings settings) {
+    return Comparators.max(settings.get(ELECTION_TIMEOUT), MIN_ROUND_TIMEOUT);
+  }
 }

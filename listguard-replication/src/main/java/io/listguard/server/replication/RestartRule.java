@@ -7,13 +7,18 @@ import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.proto.RaftRequest;
+import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.ReplicaState;
+import io.listguard.server.replication.proto.Seal;
 import io.listguard.server.replication.proto.Topology;
 import io.listguard.server.replication.topology.Members;
 import io.listguard.server.replication.topology.Topologies;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the replica never contradicts a vote or an acknowledgement that it has forgotten.
  * Each went to another member, which had synced that term and still reports that entry or a later
- * one. So, unless the {@link HighWaterMark} proves that the disk is current, the replica waits for
- * the state of every other member. It then treats the highest term as voted in, and the latest
- * entry as its own in elections until its log has caught up.
+ * one. So, unless the {@link HighWaterMark} or a seal proves that the disk is current, the replica
+ * waits for the state of every other member. It then treats the highest term as voted in, and the
+ * latest entry as its own in elections until its log has caught up.
  */
 final class RestartRule {
   private final HostContext host;
@@ -34,6 +39,9 @@ final class RestartRule {
   private final int nodeId;
   private volatile @Nullable LogId requiredEntry;
   private volatile boolean quorumLost;
+
+  /** The epoch of the seal that matched this disk. */
+  private volatile OptionalLong sealedEpoch = OptionalLong.empty();
 
   RestartRule(HostContext host, int groupId) {
     this.host = host;
@@ -57,10 +65,17 @@ final class RestartRule {
   void collectStates() {
     Members members = host.topology().getMembers(groupId);
     List<Integer> requiredIds = listRequiredNodes(members);
-    if (!requiredIds.stream().allMatch(host.peers()::isReachable)) {
+    boolean allReachable = requiredIds.stream().allMatch(host.peers()::isReachable);
+    // Each query also ends a seal of this node, so none outlasts the start of this replica.
+    var query = createSealRequest(RaftRequest.Type.GET_STATE, log.getOpenedEnd(), members);
+    Map<Integer, ReplicaState> statesById = host.peers().queryStates(query, requiredIds).join();
+    if (isSealValid(members, statesById)) {
+      confirmDisk();
       return;
     }
-    Map<Integer, ReplicaState> statesById = host.peers().queryStates(groupId, requiredIds).join();
+    if (!allReachable) {
+      return;
+    }
     Collection<ReplicaState> states = statesById.values();
     // Nodes that wait to be added must not found a group among themselves.
     boolean isFounded =
@@ -79,6 +94,60 @@ final class RestartRule {
         && members.equals(host.topology().getMembers(groupId))) {
       acceptStates(states);
     }
+  }
+
+  /** The quorum shows that no move has since given this node a replica that skipped the rule. */
+  private boolean isSealValid(Members members, Map<Integer, ReplicaState> statesById) {
+    if (statesById.values().stream().anyMatch(ReplicaState::getSealMatched)) {
+      sealedEpoch = OptionalLong.of(members.epoch());
+    }
+    Set<Integer> agreeingIds =
+        Maps.filterValues(
+                statesById, state -> state.getMayVote() && state.getEpoch() == members.epoch())
+            .keySet();
+    return sealedEpoch.equals(OptionalLong.of(members.epoch()))
+        && members.hasQuorum(id -> id == nodeId || agreeingIds.contains(id));
+  }
+
+  private RaftRequest.Builder createSealRequest(
+      RaftRequest.Type type, SharedLog.End end, Members members) {
+    return Peers.newRequest(type, groupId)
+        .setSeal(
+            Seal.newBuilder()
+                .setNodeId(nodeId)
+                .setRunId(end.runId())
+                .setPosition(end.position())
+                .setEpoch(members.epoch()));
+  }
+
+  /**
+   * Moves the proof that the disk is current from the mark to one other member, and returns whether
+   * that has it. With two proofs, an old disk could use the one that a start had left. Blocks.
+   */
+  boolean depositSeal() {
+    Members members = host.topology().getMembers(groupId);
+    if (!isRecovered() || members.isMoving()) {
+      return false;
+    }
+    for (int holderId : members.listOthers(nodeId)) {
+      var request = createSealRequest(RaftRequest.Type.RESERVE_SEAL, log.getEnd(), members);
+      Optional<RaftResponse> reservation = tryCall(holderId, request);
+      if (reservation.isPresent()) {
+        mark.clearCurrent(groupId);
+        request.getSealBuilder().setReservationId(reservation.get().getReservationId());
+        return tryCall(holderId, request.setType(RaftRequest.Type.DEPOSIT_SEAL)).isPresent();
+      }
+    }
+    return false;
+  }
+
+  private Optional<RaftResponse> tryCall(int otherId, RaftRequest.Builder request) {
+    return host.peers().isReachable(otherId)
+        ? host.peers()
+            .call(otherId, request, host.roundTimeout().multipliedBy(2))
+            .handle((response, failure) -> Optional.ofNullable(response))
+            .join()
+        : Optional.empty();
   }
 
   /**
@@ -179,7 +248,7 @@ final class RestartRule {
     }
   }
 
-  /** Lifts the rule on an operator's statement that the disk is current. */
+  /** Lifts the rule on a seal, or an operator's statement, that the disk is current. */
   void confirmDisk() {
     mark.setCurrent(groupId);
     requiredEntry = new LogId();

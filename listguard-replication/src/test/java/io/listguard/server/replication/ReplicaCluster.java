@@ -240,6 +240,10 @@ final class ReplicaCluster implements AutoCloseable {
     runTool("cp", "-R", getDataDirectory(nodeId).toString(), directory + "/backup");
   }
 
+  void deleteBackup() throws IOException {
+    DurableFiles.deleteDirectory(directory.resolve("backup"));
+  }
+
   void restoreDisk(int nodeId) throws IOException {
     eraseDisk(nodeId);
     Files.move(directory.resolve("backup"), getDataDirectory(nodeId));

@@ -111,6 +111,8 @@ final class ReplicaProcess {
     return switch (words.get(0)) {
       case "start" -> runAction(host::start);
       case "confirm-disk" -> runAction(host::confirmDisk);
+      case "prepare-reboot" -> runAction(host::prepareReboot);
+      case "is-demoted" -> completedFuture(String.valueOf(host.isDemoted()));
       case "step-down" -> runAction(getLeadership(id)::stepDown);
       case "start-load" -> runAction(this::startLoad);
       case "stop-load" -> runAction(() -> incrementing = false);

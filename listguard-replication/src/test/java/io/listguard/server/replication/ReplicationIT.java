@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.common.Settings;
 import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
@@ -58,6 +59,26 @@ final class ReplicationIT {
       assertThat(cluster.stopNode(0)).isZero();
       cluster.startNodes(0);
       assertThat(cluster.awaitReply("get 1 idle").text()).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void stutteringNodeLosesItsLeadershipsUntilItHasRecovered() throws IOException {
+    try (var cluster = new ReplicaCluster(directory, 3, GROUP_COUNT)) {
+      AWAIT.until(() -> cluster.getRoles(0).contains("LEADER"));
+
+      AWAIT.until(
+          () -> {
+            cluster.pauseNode(0);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            cluster.resumeNode(0);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            return cluster.sendRequest(0, "is-demoted").equals("true")
+                && !cluster.getRoles(0).contains("LEADER");
+          });
+      assertThat(cluster.awaitReply("put 0 key value").nodeId()).isNotZero();
+
+      AWAIT.until(() -> cluster.getRoles(0).contains("LEADER"));
     }
   }
 

@@ -196,6 +196,45 @@ final class RestartRuleIT {
     assertValue(NEW_VALUE);
   }
 
+  @Test
+  void plannedRebootServesWithoutTheNodeThatIsDownButItsSealCountsOnce() throws IOException {
+    stopForReboot(B);
+    assertThat(cluster.isMarkedCurrent(B, 0)).isFalse();
+    cluster.deleteMark(B);
+    cluster.deleteBackup();
+    cluster.backUpDisk(B);
+    cluster.startNodes(B);
+    assertValue(NEW_VALUE);
+    cluster.awaitReply("put 0 key newest");
+
+    cluster.killNodes(B);
+    cluster.deleteMark(B);
+    cluster.restoreDisk(B);
+    cluster.startNodes(B);
+    assertDiskUnproven(B);
+  }
+
+  @Test
+  void sealDoesNotProveAnOlderDisk() throws IOException {
+    stopForReboot(B);
+    cluster.deleteMark(B);
+    cluster.restoreDisk(B);
+    cluster.startNodes(B);
+
+    assertDiskUnproven(B);
+  }
+
+  private void stopForReboot(int nodeId) throws IOException {
+    cluster.runRequest(nodeId, "prepare-reboot");
+    assertThat(cluster.stopNode(nodeId)).isZero();
+  }
+
+  private void assertDiskUnproven(int nodeId) throws IOException {
+    ReplicaCluster.AWAIT.until(() -> cluster.sendRequest(nodeId, "is-down " + A).equals("false"));
+    Uninterruptibles.sleepUninterruptibly(ELECTION_TIME);
+    assertThat(cluster.sendRequest(nodeId, "wait-reason 0")).contains("the disk may be old");
+  }
+
   private void corruptLogEntry(int nodeId, String value) throws IOException {
     Path segment = Iterables.getLast(cluster.listLogSegments(nodeId));
     String contents = Files.readString(segment, ISO_8859_1);

@@ -46,6 +46,16 @@ public record AdminService(
             .thenApply(response::setConfirmedReplicaCount);
   }
 
+  private CompletableFuture<AdminResponse.Builder> prepareReboot(AdminRequest request) {
+    if (request.getPrepareRebootNodeId() != nodeId) {
+      return peers
+          .sendAdmin(request.getPrepareRebootNodeId(), request)
+          .thenApply(AdminResponse::toBuilder);
+    }
+    replicas.prepareReboot();
+    return CompletableFuture.completedFuture(AdminResponse.newBuilder());
+  }
+
   private CompletableFuture<AdminResponse.Builder> runOperation(
       Principal principal, AdminRequest request) {
     var response = AdminResponse.newBuilder();
@@ -89,6 +99,7 @@ public record AdminService(
               : peers
                   .sendAdmin(request.getConfirmDiskNodeId(), request)
                   .thenApply(response::mergeFrom);
+      case PREPARE_REBOOT_NODE_ID -> prepareReboot(request);
       case COMPARE_REPLICAS_GROUP_ID ->
           replicas
               .compareReplicas(request.getCompareReplicasGroupId())

@@ -73,6 +73,7 @@ public final class NodeMonitor {
                     "listguard.certificate.remaining.seconds",
                     () -> Duration.between(Instant.now(), expiry.end()).toSeconds())
                 .register(metrics));
+    Gauge.builder("listguard.demoted", () -> replicas.isDemoted() ? 1 : 0).register(metrics);
     Gauge.builder("listguard.requests.queued", jobs::getQueuedCount).register(metrics);
     Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
     List.of(

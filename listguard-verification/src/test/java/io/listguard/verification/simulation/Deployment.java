@@ -1,6 +1,10 @@
 package io.listguard.verification.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -59,6 +63,8 @@ final class Deployment {
   final OutcomeResolver outcomes;
   final MessageGates gates = new MessageGates();
   private final List<SimpleMeterRegistry> registries = new ArrayList<>();
+  private final Multiset<Integer> suspectedNodeIds = HashMultiset.create();
+  private final Multimap<Integer, Runnable> suspicionListeners = LinkedHashMultimap.create();
   private final Settings settings;
   private IntUnaryOperator partitionRoute = IntUnaryOperator.identity();
   private boolean skipsReturnDelays;
@@ -227,6 +233,21 @@ final class Deployment {
             .build());
   }
 
+  /**
+   * Makes clients suspect a node from {@code startDelay} until {@code endDelay}, if that is later.
+   */
+  void suspectNode(int nodeId, Duration startDelay, Duration endDelay) {
+    if (startDelay.compareTo(endDelay) < 0) {
+      world.schedule(
+          startDelay,
+          () -> {
+            suspectedNodeIds.add(nodeId);
+            suspicionListeners.removeAll(nodeId).forEach(Runnable::run);
+          });
+      world.schedule(endDelay, () -> suspectedNodeIds.remove(nodeId));
+    }
+  }
+
   private record SimulatedChannel(
       Deployment deployment, int clientId, SimulatedProcess client, int nodeId)
       implements RpcChannel {
@@ -254,6 +275,24 @@ final class Deployment {
                       Rows.parse(
                           replyParser, deployment.adjustReply(reply.message()).toByteString()),
                       reply.attachments().stream().map(SimulatedChannel::copyToHeap).toList()));
+    }
+
+    @Override
+    public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
+        RpcService service,
+        RpcMessage<?> request,
+        Parser<T> replyParser,
+        Duration timeout,
+        Runnable onSuspected) {
+      Runnable listener = () -> client.execute(onSuspected);
+      deployment.suspicionListeners.put(nodeId, listener);
+      return call(service, request, replyParser, timeout)
+          .whenComplete((reply, failure) -> deployment.suspicionListeners.remove(nodeId, listener));
+    }
+
+    @Override
+    public boolean isSuspected() {
+      return deployment.suspectedNodeIds.contains(nodeId);
     }
 
     private static ByteBuffer copyToHeap(ByteBuffer attachment) {

@@ -23,6 +23,7 @@ final class SimulatedFaults {
     RESTART_ALL_NODES,
     PAUSE_NODE,
     ISOLATE_NODE,
+    DEMOTE_NODE,
     ISOLATE_ALL_NODES,
     RESTART_CLIENT,
     PAUSE_CLIENT,
@@ -32,6 +33,10 @@ final class SimulatedFaults {
   private static final Kind[] PROCESS_FAULTS =
       EnumSet.complementOf(EnumSet.of(Kind.DELAY_MESSAGE_KINDS)).toArray(Kind[]::new);
 
+  private static final Duration SUSPICION_DELAY = Duration.ofMillis(500);
+  private static final Duration STUTTER_PAUSE = Duration.ofMillis(250);
+
+  private final Deployment deployment;
   private final SimulatedScheduler world;
   private final SimulatedCluster<?> cluster;
   private final TestBucket bucket;
@@ -44,6 +49,7 @@ final class SimulatedFaults {
   private long lastEndNanos;
 
   SimulatedFaults(Deployment deployment, Workload workload, Parameters parameters) {
+    this.deployment = deployment;
     world = deployment.world;
     cluster = deployment.cluster;
     bucket = deployment.bucket;
@@ -91,6 +97,7 @@ final class SimulatedFaults {
           // The longest of these outlast the history retention.
           case PAUSE_NODE, ISOLATE_NODE, PAUSE_CLIENT, DELAY_MESSAGE_KINDS ->
               Parameters.drawDuration(random, 100, 3000, 40_000, 150_000);
+          case DEMOTE_NODE -> Parameters.drawDuration(random, 3000, 40_000);
           case ISOLATE_ALL_NODES -> Parameters.drawDuration(random, 10_000);
           default -> Duration.ZERO;
         };
@@ -107,8 +114,15 @@ final class SimulatedFaults {
       case MOVE_LEADER -> cluster.moveRandomLeader();
       case RESTART_NODE -> cluster.restartNode(nodeId);
       case RESTART_ALL_NODES -> SimulatedCluster.NODE_IDS.forEach(cluster::restartNode);
-      case PAUSE_NODE -> cluster.getNode(nodeId).process().pause(duration);
-      case ISOLATE_NODE -> cluster.getNode(nodeId).process().isolate(duration);
+      case PAUSE_NODE -> {
+        cluster.getNode(nodeId).process().pause(duration);
+        deployment.suspectNode(nodeId, SUSPICION_DELAY, duration);
+      }
+      case ISOLATE_NODE -> {
+        cluster.getNode(nodeId).process().isolate(duration);
+        deployment.suspectNode(nodeId, SUSPICION_DELAY, duration);
+      }
+      case DEMOTE_NODE -> stutterAndDemote(nodeId, duration);
       case ISOLATE_ALL_NODES -> {
         forEachNode(node -> node.isolate(duration));
         // A simulated group commits until the next election round finds that it has no quorum.
@@ -120,6 +134,19 @@ final class SimulatedFaults {
       case PAUSE_CLIENT -> workload.pauseRandomClient(duration);
       case DELAY_MESSAGE_KINDS -> delayMessageKinds(duration);
     }
+  }
+
+  /** The node's leaderships and clients leave while it still runs their earlier requests. */
+  private void stutterAndDemote(int nodeId, Duration duration) {
+    long cycleCount = duration.dividedBy(STUTTER_PAUSE.multipliedBy(2));
+    for (int cycle = 0; cycle < cycleCount; cycle++) {
+      world.schedule(
+          STUTTER_PAUSE.multipliedBy(2L * cycle),
+          () -> cluster.getNode(nodeId).process().pause(STUTTER_PAUSE));
+    }
+    Duration delay = Parameters.drawDuration(random, 10, 1500);
+    deployment.suspectNode(nodeId, delay, duration);
+    world.schedule(delay, () -> cluster.moveLeadersFrom(nodeId));
   }
 
   /** Delays a random sixth of the kinds of requests and replies: a few messages, or all. */

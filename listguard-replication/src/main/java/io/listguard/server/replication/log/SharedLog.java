@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -38,6 +40,13 @@ public final class SharedLog implements Closeable {
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
   private long runId;
   private volatile long endPosition;
+  private volatile OptionalLong syncStartNanos = OptionalLong.empty();
+  private final End openedEnd;
+
+  /**
+   * Identifies the contents of a log: the run that wrote its last record, and the position after.
+   */
+  public record End(long runId, long position) {}
 
   // Guarded by this.
   private List<LogRecord> openBatch = new ArrayList<>();
@@ -59,6 +68,7 @@ public final class SharedLog implements Closeable {
     DurableFiles.createDirectories(directory);
     try {
       replaySegments();
+      openedEnd = getEnd();
       mark.validate(runId, endPosition);
       mark.advance(runId, endPosition);
       runId = new SecureRandom().nextLong();
@@ -119,6 +129,21 @@ public final class SharedLog implements Closeable {
     appendBatch(records);
   }
 
+  public End getEnd() {
+    return new End(runId, endPosition);
+  }
+
+  /** Returns the end that this process found on the disk. */
+  public End getOpenedEnd() {
+    return openedEnd;
+  }
+
+  /** Returns how long the running write and its sync have taken, or zero. */
+  public Duration getSyncAge() {
+    OptionalLong startNanos = syncStartNanos;
+    return Duration.ofNanos(startNanos.isEmpty() ? 0 : System.nanoTime() - startNanos.getAsLong());
+  }
+
   /** Returns whether any group has ever had a term. */
   public boolean hasTerms() {
     return groups.stream().anyMatch(group -> group.getState().term() > 0);
@@ -170,7 +195,9 @@ public final class SharedLog implements Closeable {
   private void appendBatch(List<LogRecord> batch) throws IOException {
     Segment segment = segments.lastEntry().getValue();
     long position = endPosition;
+    syncStartNanos = OptionalLong.of(System.nanoTime());
     segment.appendBatch(batch, writeBuffer);
+    syncStartNanos = OptionalLong.empty();
     endPosition = segment.getEndPosition();
     mark.advance(runId, endPosition);
     for (LogRecord record : batch) {
