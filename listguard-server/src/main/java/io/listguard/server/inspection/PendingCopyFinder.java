@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 
 /** Finds the files whose copy has been made, while their entries still refer to its source. */
 record PendingCopyFinder(RowFinder rowFinder, StoreProbe probe) {
@@ -35,18 +36,18 @@ record PendingCopyFinder(RowFinder rowFinder, StoreProbe probe) {
   /** Returns the claims under {@code prefix} that copy the slots of {@code view}, by key. */
   private CompletableFuture<Map<String, Claim>> findWriteClaims(String prefix, DirectoryView view) {
     Map<String, Claim> claims = new LinkedHashMap<>();
-    return rowFinder
-        .scanRows(
-            List.of(rowFinder.rowKeys().getPartition(prefix)),
-            Table.CLAIM.newKey().add(prefix),
-            page -> {
-              page.forEach(
-                  row ->
-                      claims.putAll(
-                          Maps.filterValues(
-                              ClaimRows.parseClaims(row), claim -> copiesSlot(claim, view))));
-              return completedFuture(true);
-            })
+    Consumer<Map<String, Claim>> collector =
+        found -> claims.putAll(Maps.filterValues(found, claim -> copiesSlot(claim, view)));
+    return ClaimRows.scanSubtreeRows(rowFinder, prefix, collector)
+        .thenCompose(
+            unused ->
+                rowFinder.scanRows(
+                    List.of(rowFinder.rowKeys().getPartition(prefix)),
+                    Table.CLAIM.newKey().add(prefix),
+                    page -> {
+                      page.forEach(row -> collector.accept(ClaimRows.parseClaims(row)));
+                      return completedFuture(true);
+                    }))
         .thenApply(unused -> claims);
   }
 

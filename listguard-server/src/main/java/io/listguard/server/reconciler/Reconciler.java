@@ -32,6 +32,7 @@ import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.rows.SubtreeViewReader;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.bucket.write.TagCountProbe;
@@ -65,6 +66,7 @@ import io.listguard.server.reconciler.claim.ClaimResolver;
 import io.listguard.server.reconciler.claim.CopyChecker;
 import io.listguard.server.reconciler.claim.FallbackRetention;
 import io.listguard.server.reconciler.claim.ObjectClassifier;
+import io.listguard.server.reconciler.claim.SubtreeClaimFinisher;
 import io.listguard.server.reconciler.claim.UploadFence;
 import io.listguard.server.reconciler.copy.DirectoryMarkerReconciler;
 import io.listguard.server.reconciler.copy.FallbackCopier;
@@ -436,7 +438,8 @@ public final class Reconciler implements AutoCloseable {
             directoryLimiter,
             writer),
         classifier,
-        decider);
+        decider,
+        new SubtreeClaimFinisher(new SubtreeViewReader(namespace), decider.finisher(), monitor));
   }
 
   /** {@code observer} gets some acknowledged changes: the key, and whether it now has an object. */

@@ -3,11 +3,13 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.testing.SimulatedGroup;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,82 @@ class SmallDirectoriesTest {
 
     assertThat(fixture.getBacklog("/table").getConverged()).isTrue();
     assertThat(walks).hasSize(1);
+    fixture.assertConvergesTo(expected);
+  }
+
+  private void runUntilStored(String key) {
+    while (!fixture.bucket.getContents().containsKey(key)) {
+      fixture.world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
+  void theDirectoriesOfAJobShareTheirClaimsAndListings() {
+    Set<ByteString> claims = recordPuts(Table.CLAIM);
+    List<String> listedPrefixes = new ArrayList<>();
+    fixture.isRejected =
+        (methodName, argument) -> {
+          if (argument instanceof ListRequest request && request.prefix().startsWith("table/job")) {
+            listedPrefixes.add(request.prefix());
+          }
+          return false;
+        };
+
+    fixture.assertConvergesTo(commitJob());
+    fixture.deletePath("/table/job");
+    fixture.assertConvergesTo(Map.of("table/_temporary/", ""));
+
+    assertThat(claims).filteredOn(key -> Rows.getText(key, 0).startsWith("table/job/")).hasSize(1);
+    assertThat(listedPrefixes).hasSizeLessThan(TASK_COUNT);
+  }
+
+  @Test
+  void aFileThatIsOverwrittenDuringASharedClaimKeepsItsNewContent() {
+    Map<String, String> expected = commitJob();
+    runUntilStored("table/job/3/full/file");
+    assertThat(fixture.explainPath("/table/job/3/full/file").getNotesList())
+        .singleElement()
+        .asString()
+        .contains("to write 'table/job/3/full/file'");
+
+    fixture.putFile("/table/job/3/full/file", "overwritten");
+
+    expected.put("table/job/3/full/file", "overwritten");
+    fixture.assertConvergesTo(expected);
+  }
+
+  @Test
+  void aDirectoryThatIsReplacedDuringASharedClaimOwnsNoneOfItsObjects() {
+    Map<String, String> expected = commitJob();
+    runUntilStored("table/job/3/empty/");
+
+    fixture.renamePath("/table/job/3/empty", "/table/job/3/renamed");
+    fixture.renamePath("/table/job/4/full", "/table/job/3/empty");
+    fixture.deletePath("/table/job/5");
+
+    expected
+        .keySet()
+        .removeAll(
+            List.of(
+                "table/job/3/empty/",
+                "table/job/4/full/file",
+                "table/job/5/full/file",
+                "table/job/5/empty/"));
+    expected.putAll(Map.of("table/job/3/renamed/", "", "table/job/3/empty/file", "content 4"));
+    fixture.assertConvergesTo(expected);
+  }
+
+  @Test
+  void aRejectedCopyDoesNotEndWithTheOtherClaimsOfItsRow() {
+    fixture.isRejected = (methodName, argument) -> methodName.equals("copyObject");
+    Map<String, String> expected = commitJob();
+
+    assertThat(fixture.awaitIdle("/table")).isNotEmpty();
+    assertThat(fixture.cluster.countRows(Table.MARKER)).isGreaterThanOrEqualTo(TASK_COUNT);
+    assertThat(fixture.readFile("/table/job/3/full/file")).isEqualTo("content 3");
+    fixture.isRejected = (methodName, argument) -> false;
+    fixture.world.runFor(TEMPORARY_DELAY.dividedBy(2));
+
     fixture.assertConvergesTo(expected);
   }
 
@@ -227,9 +305,7 @@ class SmallDirectoriesTest {
   @Test
   void aDirectoryThatGetsAChildDuringItsMarkersClaimLosesTheMarker() {
     Map<String, String> expected = commitJob();
-    while (!fixture.bucket.getContents().containsKey("table/job/3/empty/")) {
-      fixture.world.runFor(Duration.ofMillis(100));
-    }
+    runUntilStored("table/job/3/empty/");
 
     fixture.putFile("/table/job/3/empty/file", "child");
 

@@ -41,7 +41,9 @@ public final class PartitionRequests {
       RowQueries queries = request.getReadRows();
       return queries.getQueriesCount() != 1 || !queries.getQueries(0).getEndKey().isEmpty();
     }
-    return request.hasReadDirectories() || readsManyRows(request.getReadShard());
+    return request.hasReadDirectories()
+        || request.hasReadShards()
+        || readsManyRows(request.getReadShard());
   }
 
   public static boolean readsManyRows(ShardQuery query) {

@@ -54,6 +54,10 @@ public final class DirectoryReader {
     this.layouts = layouts;
   }
 
+  public ShardBatchReader getShardBatches() {
+    return new ShardBatchReader(partitions, layouts, this);
+  }
+
   public SmallDirectoryReader getSmallDirectories() {
     return new SmallDirectoryReader(partitions, layouts, this);
   }
@@ -293,8 +297,7 @@ public final class DirectoryReader {
             });
   }
 
-  private static DirectoryRead combine(
-      long directoryId, long timestamp, List<ShardResult> results) {
+  static DirectoryRead combine(long directoryId, long timestamp, List<ShardResult> results) {
     long lastChange = 0;
     long slotCount = 0;
     String resumeAfter = null;

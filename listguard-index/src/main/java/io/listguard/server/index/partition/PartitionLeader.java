@@ -30,6 +30,7 @@ import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowResult;
 import io.listguard.server.index.proto.RowResults;
+import io.listguard.server.index.proto.ShardQueries;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.TransactionId;
@@ -168,6 +169,7 @@ public final class PartitionLeader {
               .resolveOrDefer(request.getResolve(), request.getBackground())
               .thenApply(unused -> PeerResponse.getDefaultInstance());
       case READ_SHARD -> readShard(request.getReadShard(), timestamp, expensive);
+      case READ_SHARDS -> readShards(request.getReadShards(), timestamp);
       case READ_DIRECTORIES -> readDirectories(request.getReadDirectories(), timestamp);
       case READ_ROWS -> readRows(request.getReadRows(), timestamp, expensive);
       case GET_OLDEST_TRANSACTION -> {
@@ -281,10 +283,22 @@ public final class PartitionLeader {
         .build();
   }
 
-  private CompletableFuture<PeerResponse> readDirectories(
-      DirectoryQueries queries, long timestamp) {
+  private CompletableFuture<PeerResponse> readShards(ShardQueries queries, long timestamp) {
+    return readAfter(
+        awaitDirectories(
+            Lists.transform(queries.getQueriesList(), ShardQuery::getDirectoryId), timestamp),
+        /* expensive= */ true,
+        () ->
+            PeerResponse.newBuilder()
+                .setShards(
+                    ShardReader.readAll(writer.getSlots(), writer::getHorizon, queries, timestamp))
+                .build());
+  }
+
+  /** Completes when each write to {@code directoryIds} up to {@code timestamp} is applied. */
+  private CompletableFuture<Void> awaitDirectories(List<Long> directoryIds, long timestamp) {
     List<TransactionId> directoryHolders =
-        queries.getDirectoryIdsList().stream()
+        directoryIds.stream()
             .filter(locks::hasLocks)
             .flatMap(
                 id ->
@@ -292,12 +306,17 @@ public final class PartitionLeader {
             .distinct()
             .toList();
     List<CompletableFuture<Void>> batches =
-        queries.getDirectoryIdsList().stream()
+        directoryIds.stream()
             .map(id -> writer.awaitBatch(id, timestamp))
             .filter(batch -> !batch.isDone() || batch.isCompletedExceptionally())
             .toList();
+    return awaitCommitted(directoryHolders, timestamp, Futures.runAll(batches, batch -> batch));
+  }
+
+  private CompletableFuture<PeerResponse> readDirectories(
+      DirectoryQueries queries, long timestamp) {
     return readAfter(
-        awaitCommitted(directoryHolders, timestamp, Futures.runAll(batches, batch -> batch)),
+        awaitDirectories(queries.getDirectoryIdsList(), timestamp),
         /* expensive= */ true,
         () ->
             PeerResponse.newBuilder()

@@ -13,8 +13,10 @@ import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ShardHeader;
+import io.listguard.server.index.proto.ShardQueries;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.proto.ShardResults;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.slots.ShardHistory;
 import io.listguard.server.index.slots.SlotStore;
@@ -66,6 +68,18 @@ public final class ShardReader {
   public static ShardResult read(
       SlotStore store, LongSupplier horizon, ShardQuery query, long timestamp) {
     return new ShardReader(store, horizon, query, timestamp).buildResult();
+  }
+
+  static ShardResults readAll(
+      SlotStore store, LongSupplier horizon, ShardQueries queries, long timestamp) {
+    var results = ShardResults.newBuilder();
+    int slotCount = 0;
+    for (int i = 0; i < queries.getQueriesCount() && slotCount < queries.getMaxSlotCount(); i++) {
+      ShardResult result = read(store, horizon, queries.getQueries(i), timestamp);
+      slotCount += result.getSlotsCount();
+      results.addResults(result);
+    }
+    return results.build();
   }
 
   /**

@@ -56,19 +56,22 @@ public final class MarkerRows {
       Transaction transaction, WorkRecorder recorder, StoredRow marker, long anyBeforeSecond) {
     deleteRow(transaction, recorder, marker);
     String key = getObjectKey(marker);
-    Marker value = marker.parse(Marker.parser());
     recorder.releaseObjects(
         transaction,
         marker.address().partition(),
-        Map.of(key, value.getEtag()),
-        Map.of(
-            key,
-            ReleasedVersions.newBuilder()
-                .setEpochSecond(value.getEpochSecond())
-                .setAnyBeforeEpochSecond(anyBeforeSecond)
-                .setAdopted(value.getAdopted())
-                .setNeedsHeadCheck(DirectoryIds.isBacked(ReconcilerKeys.getId(marker)))
-                .build()));
+        Map.of(key, marker.parse(Marker.parser()).getEtag()),
+        Map.of(key, getVersions(marker, anyBeforeSecond)));
+  }
+
+  /** Returns the versions that {@link #releaseMarker} releases. */
+  public static ReleasedVersions getVersions(StoredRow marker, long anyBeforeSecond) {
+    Marker value = marker.parse(Marker.parser());
+    return ReleasedVersions.newBuilder()
+        .setEpochSecond(value.getEpochSecond())
+        .setAnyBeforeEpochSecond(anyBeforeSecond)
+        .setAdopted(value.getAdopted())
+        .setNeedsHeadCheck(DirectoryIds.isBacked(ReconcilerKeys.getId(marker)))
+        .build();
   }
 
   /** Returns {@code marker} as the source of a copy. */

@@ -24,6 +24,7 @@ import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.SlotOwnedKeys;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.rows.SubtreeRows;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
@@ -447,7 +448,7 @@ public record WorkRecorder(
     releaseObjects(transaction, partition, etags, Map.of());
   }
 
-  /** Writes one row for the sibling objects in {@code etags}, which maps keys to ETags. */
+  /** Writes one row for the objects in {@code etags}, which maps keys to ETags. */
   public void releaseObjects(
       Transaction transaction,
       int partition,
@@ -458,7 +459,7 @@ public record WorkRecorder(
         getDueTimestamp(
             versions.containsKey(firstKey) ? config.getNaturalDeleteDelay() : config.deleteGrace());
     rowKeys
-        .locateRelease(partition, firstKey)
+        .locateRelease(partition, SubtreeRows.getRowName(firstKey, etags.keySet()))
         .put(transaction, ReleaseRows.createValue(dueTimestamp, etags, versions));
   }
 

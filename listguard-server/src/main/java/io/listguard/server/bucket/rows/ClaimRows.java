@@ -3,11 +3,13 @@ package io.listguard.server.bucket.rows;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.index.format.Compression;
 import io.listguard.server.index.format.Rows;
 import java.time.Instant;
+import io.listguard.server.index.format.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -16,10 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
- * The encoding of claims. Claims on sibling keys that are made together share one row and one
- * deadline. The row is stored under the lowest key, and is only ever replaced as a whole.
+ * The encoding of claims. Claims that are made together share one row and one deadline. The row is
+ * named after the lowest key ({@link SubtreeRows}), and is only ever replaced as a whole.
  *
  * <p>The first claim, the number of siblings and those with a problem stay uncompressed, because
  * every scan of the queue reads them.
@@ -30,10 +33,9 @@ public final class ClaimRows {
 
   private ClaimRows() {}
 
-  /** Returns the row for {@code claims}, whose keys have the same parent prefix. */
   public static StoredRow createRow(ReconcilerKeys rowKeys, Map<String, Claim> claims) {
     String firstKey = Collections.min(claims.keySet(), Rows::compareText);
-    int prefixLength = ReconcilerKeys.getParentPrefix(firstKey).length();
+    int prefixLength = SubtreeRows.getRootPrefix(claims.keySet()).length();
     Claim.Builder first = requireNonNull(claims.get(firstKey)).toBuilder();
     Claim.Builder compressed = Claim.newBuilder();
     claims.forEach(
@@ -49,7 +51,9 @@ public final class ClaimRows {
           .setCompressedSiblingCount(compressed.getSiblingsCount())
           .setCompressedSiblings(Compression.compressMessage(compressed.build()));
     }
-    return new StoredRow(rowKeys.locateClaim(firstKey), first.build().toByteString());
+    return new StoredRow(
+        rowKeys.locateClaim(SubtreeRows.getRowName(firstKey, claims.keySet())),
+        first.build().toByteString());
   }
 
   /** Returns {@code row} as one of final copies, which may switch after {@code switchSecond}. */
@@ -72,8 +76,8 @@ public final class ClaimRows {
   /** Returns the claims of {@code row} by object key. */
   public static Map<String, Claim> parseClaims(StoredRow row) {
     Claim first = row.parse(Claim.parser());
-    String firstKey = ReconcilerKeys.getObjectKey(row);
-    String prefix = ReconcilerKeys.getParentPrefix(firstKey);
+    String firstKey = SubtreeRows.getFirstKey(row);
+    String prefix = SubtreeRows.getRootPrefix(row);
     Map<String, Claim> claims = new LinkedHashMap<>();
     claims.put(
         firstKey,
@@ -90,12 +94,41 @@ public final class ClaimRows {
     return claims;
   }
 
-  /** Scans the claims of the siblings of {@code key} for its own. */
   public static CompletableFuture<Optional<Claim>> findClaim(RowFinder rows, String key) {
-    return findClaims(rows, Set.of(key)).thenApply(found -> found.stream().findFirst());
+    List<Claim> found = new ArrayList<>();
+    return scanSubtreeRows(
+            rows,
+            ReconcilerKeys.getParentPrefix(key),
+            claims -> Optional.ofNullable(claims.get(key)).ifPresent(found::add))
+        .thenCompose(
+            unused -> found.isEmpty() ? findClaims(rows, Set.of(key)) : completedFuture(found))
+        .thenApply(claims -> claims.stream().findFirst());
   }
 
-  /** Returns the claims on {@code keys}, which have the same parent prefix. */
+  /**
+   * Visits each subtree row that may have a key in the directory {@code prefix}. A claim moves only
+   * to the row of a deeper directory, so they are read from the top down, and before the rows of
+   * siblings.
+   */
+  public static CompletableFuture<Void> scanSubtreeRows(
+      RowFinder rows, String prefix, Consumer<Map<String, Claim>> visitor) {
+    CompletableFuture<Void> scanned = completedFuture(null);
+    for (String root : Iterables.concat(List.of(""), ReconcilerKeys.getDirectoryPrefixes(prefix))) {
+      scanned =
+          scanned.thenCompose(
+              unused ->
+                  rows.scanRows(
+                      List.of(rows.rowKeys().getPartition(root)),
+                      Table.CLAIM.newKey().add(SubtreeRows.getSubtreeScope(root)),
+                      page -> {
+                        page.forEach(row -> visitor.accept(parseClaims(row)));
+                        return completedFuture(true);
+                      }));
+    }
+    return scanned;
+  }
+
+  /** Returns the claims on the sibling {@code keys}, but may miss those in subtree rows. */
   public static CompletableFuture<List<Claim>> findClaims(RowFinder rows, Set<String> keys) {
     String lastKey = Collections.max(keys, Rows::compareText);
     RowAddress address = rows.rowKeys().locateClaim(lastKey);

@@ -2,11 +2,13 @@ package io.listguard.server.bucket.rows;
 
 import com.google.common.collect.Maps;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -23,6 +25,19 @@ public record DirectoryView(
     boolean merged,
     boolean neverWritten,
     Map<String, Slot> slots) {
+  /** Returns the view with the slots of {@code read}, which is as of {@code timestamp}. */
+  public static DirectoryView of(IndexedDirectory directory, DirectoryRead read, long timestamp) {
+    Map<String, Slot> slots = new LinkedHashMap<>();
+    read.slots().forEach(named -> slots.put(named.getName(), named.getSlot()));
+    return new DirectoryView(
+        directory,
+        directory.path().toPrefix(),
+        timestamp,
+        read.merged(),
+        read.version() == 0,
+        slots);
+  }
+
   public static boolean needsCopy(Entry entry, String naturalKey) {
     return entry.hasFile() && !entry.getFile().getObjectKey().equals(naturalKey);
   }

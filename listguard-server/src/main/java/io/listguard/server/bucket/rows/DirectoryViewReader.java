@@ -18,15 +18,12 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ParentLink;
 import io.listguard.server.index.proto.RowQuery;
-import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.PathResolver;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -156,19 +153,7 @@ public final class DirectoryViewReader {
     return index
         .getDirectories()
         .getSlots(directory.getId(), slotNames, timestamp, timestamp)
-        .thenApply(
-            read -> {
-              Map<String, Slot> slots = new LinkedHashMap<>();
-              read.slots().forEach(named -> slots.put(named.getName(), named.getSlot()));
-              return Optional.of(
-                  new DirectoryView(
-                      directory,
-                      directory.path().toPrefix(),
-                      timestamp,
-                      read.merged(),
-                      read.version() == 0,
-                      slots));
-            });
+        .thenApply(read -> Optional.of(DirectoryView.of(directory, read, timestamp)));
   }
 
   /** Reads the page after the cursor of {@code task}. The future completes on the scheduler. */

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The encoding of releases. Sibling objects that are released together share the row of the first.
- * Its due timestamp and the number of siblings stay uncompressed, because every scan of the queue
- * reads them.
+ * The encoding of releases. Objects that are released together share the row of the first ({@link
+ * SubtreeRows}). Its due timestamp and the number of siblings stay uncompressed, because every scan
+ * of the queue reads them.
  */
 public final class ReleaseRows {
   /** The frame of fewer siblings would be about as large as their maps. */
@@ -36,10 +36,11 @@ public final class ReleaseRows {
     var maps = ReleasedObject.newBuilder();
     Iterables.skip(etags.entrySet(), 1)
         .forEach(sibling -> maps.putSiblingEtags(sibling.getKey(), sibling.getValue()));
+    int prefixLength = SubtreeRows.getRootPrefix(etags.keySet()).length();
     for (String key : etags.keySet()) {
       ReleasedVersions ofKey = versions.get(key);
       if (ofKey != null) {
-        maps.putVersions(ReconcilerKeys.getLastName(key), ofKey);
+        maps.putVersions(key.substring(prefixLength), ofKey);
       }
     }
     ReleasedObject.Builder value =
@@ -95,17 +96,18 @@ public final class ReleaseRows {
             ? first
             : Compression.parseFrame(ReleasedObject.parser(), first.getCompressedMaps());
     Map<String, Release> releases = new LinkedHashMap<>();
-    String firstKey = ReconcilerKeys.getObjectKey(row);
-    releases.put(firstKey, createRelease(maps, firstKey, first.getEtag()));
+    String firstKey = SubtreeRows.getFirstKey(row);
+    int prefixLength = SubtreeRows.getRootPrefix(row).length();
+    releases.put(firstKey, createRelease(maps, firstKey.substring(prefixLength), first.getEtag()));
     maps.getSiblingEtagsMap()
-        .forEach((key, etag) -> releases.put(key, createRelease(maps, key, etag)));
+        .forEach(
+            (key, etag) ->
+                releases.put(key, createRelease(maps, key.substring(prefixLength), etag)));
     return releases;
   }
 
-  private static Release createRelease(ReleasedObject maps, String key, String etag) {
+  private static Release createRelease(ReleasedObject maps, String relativeKey, String etag) {
     return new Release(
-        etag,
-        maps.getVersionsOrDefault(
-            ReconcilerKeys.getLastName(key), ReleasedVersions.getDefaultInstance()));
+        etag, maps.getVersionsOrDefault(relativeKey, ReleasedVersions.getDefaultInstance()));
   }
 }

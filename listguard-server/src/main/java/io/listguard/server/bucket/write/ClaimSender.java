@@ -27,6 +27,7 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.rows.SubtreeRows;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
@@ -82,7 +83,7 @@ public final class ClaimSender {
   private static final int MAX_LIMITER_WEIGHT = 1 << 30;
 
   /** What the claims of one row have in common. Their windows differ by less than a factor of 2. */
-  private record BatchKey(String parentPrefix, boolean writing, int windowLog2) {}
+  private record BatchKey(String scope, boolean writing, int windowLog2) {}
 
   /** Committed attempts, and the row of their claims. */
   private record ClaimedBatch(StoredRow row, List<ClaimAttempt> attempts) {}
@@ -210,14 +211,35 @@ public final class ClaimSender {
    * Claims keys of one directory, and returns the attempts whose claims were committed. Their
    * requests continue.
    *
-   * @param groups each is committed as a whole, and has only writes or only deletes of sibling keys
+   * @param groups each is committed as a whole, and has only writes or only deletes
    * @param observedNanos when the store was asked about the keys. After a request window each key
    *     is checked again before its request, because a direct writer may have written it since.
    */
   public CompletableFuture<List<ClaimAttempt>> startAttempts(
       List<List<ClaimAttempt>> groups, long observedNanos, Consumer<Transaction> precondition) {
     return startBatches(
-        groups, observedNanos, precondition, UnaryOperator.identity(), /* awaitsResults= */ false);
+        groups,
+        ClaimSender::getScope,
+        observedNanos,
+        precondition,
+        UnaryOperator.identity(),
+        /* awaitsResults= */ false);
+  }
+
+  /** As {@link #startAttempts}, but consecutive {@code attempts} of any directories share a row. */
+  public CompletableFuture<List<ClaimAttempt>> startSubtreeAttempts(
+      List<ClaimAttempt> attempts, long observedNanos) {
+    return startBatches(
+        Lists.transform(attempts, List::of),
+        group -> "",
+        observedNanos,
+        transaction -> {},
+        UnaryOperator.identity(),
+        /* awaitsResults= */ false);
+  }
+
+  private static String getScope(List<ClaimAttempt> group) {
+    return SubtreeRows.getScope(Lists.transform(group, ClaimAttempt::key));
   }
 
   /**
@@ -231,18 +253,25 @@ public final class ClaimSender {
       Consumer<Transaction> precondition,
       UnaryOperator<Duration> windowAdjuster) {
     return startBatches(
-        groups, scheduler.nanoTime(), precondition, windowAdjuster, /* awaitsResults= */ true);
+        groups,
+        ClaimSender::getScope,
+        scheduler.nanoTime(),
+        precondition,
+        windowAdjuster,
+        /* awaitsResults= */ true);
   }
 
   private CompletableFuture<List<ClaimAttempt>> startBatches(
       List<List<ClaimAttempt>> groups,
+      Function<List<ClaimAttempt>, String> scopeGetter,
       long observedNanos,
       Consumer<Transaction> precondition,
       UnaryOperator<Duration> windowAdjuster,
       boolean awaitsResults) {
     int writeBatchSize = Math.min(MAX_WRITES_PER_BATCH, config.maxStoreRequests());
     List<List<List<ClaimAttempt>>> batches = new ArrayList<>();
-    Multimaps.asMap(Multimaps.index(groups, group -> getBatchKey(group.get(0))))
+    Multimaps.asMap(
+            Multimaps.index(groups, group -> getBatchKey(scopeGetter.apply(group), group.get(0))))
         .forEach(
             (key, similar) ->
                 batches.addAll(
@@ -261,9 +290,9 @@ public final class ClaimSender {
                     .toList());
   }
 
-  private BatchKey getBatchKey(ClaimAttempt attempt) {
+  private BatchKey getBatchKey(String scope, ClaimAttempt attempt) {
     return new BatchKey(
-        ReconcilerKeys.getParentPrefix(attempt.key()),
+        scope,
         attempt.claim().hasWrite(),
         LongMath.log2(getWindow(attempt).toSeconds(), RoundingMode.FLOOR));
   }

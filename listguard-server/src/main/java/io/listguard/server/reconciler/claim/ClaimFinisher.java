@@ -76,7 +76,10 @@ public record ClaimFinisher(
     decision.verifiedDeletes.forEach(settled -> endDelete(transaction, settled));
     decision.replacedObjects.forEach(observed -> leaveObject(transaction, observed));
     queuePrunes(transaction, row.address().partition(), decision);
-    view.ifPresent(live -> switchToCopies(transaction, live, decision.verifiedWrites, markers));
+    view.ifPresent(
+        live ->
+            recorder.releaseFiles(
+                transaction, switchToCopies(transaction, live, decision.verifiedWrites, markers)));
   }
 
   private void queuePrunes(Transaction transaction, int partition, ClaimRowDecision decision) {
@@ -119,7 +122,8 @@ public record ClaimFinisher(
     }
   }
 
-  private void switchToCopies(
+  /** Returns the sources, which the caller must release in {@code transaction}. */
+  Map<SlotKey, WorkRecorder.ReleasedFile> switchToCopies(
       Transaction transaction,
       DirectoryView view,
       List<ClaimObservation> observations,
@@ -164,7 +168,7 @@ public record ClaimFinisher(
         recorder.addSlotTask(transaction, slot, Duration.ZERO);
       }
     }
-    recorder.releaseFiles(transaction, sources);
+    return sources;
   }
 
   private static Entry moveToCopy(Entry entry, ClaimObservation observed) {

@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler.claim;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.listguard.common.ConcurrencyLimiter;
@@ -10,9 +11,10 @@ import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreProbe;
+import io.listguard.server.bucket.read.SubtreeProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
-import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.rows.SubtreeRows;
 import io.listguard.server.index.coordinator.Index;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,7 +40,8 @@ public record ClaimResolver(
     ConcurrencyLimiter directoryLimiter,
     UploadFence fence,
     ObjectClassifier classifier,
-    ClaimDecider decider) {
+    ClaimDecider decider,
+    SubtreeClaimFinisher subtreeFinisher) {
 
   /** Resolves those of the claim {@code rows} that have settled. */
   public CompletableFuture<Void> resolveClaims(List<StoredRow> rows) {
@@ -86,12 +89,11 @@ public record ClaimResolver(
             importedIds ->
                 directoryLimiter.runGroups(
                     settled.stream().map(claim -> removeHeadCheck(claim, importedIds)).toList(),
-                    ClaimResolver::getParentPrefix,
-                    (prefix, siblings) ->
+                    ClaimResolver::getScope,
+                    (scope, group) ->
                         decider
                             .sender()
-                            .runWhenAdmitted(
-                                siblings.size(), () -> resolveSiblings(prefix, siblings))));
+                            .runWhenAdmitted(group.size(), () -> resolveGroup(scope, group))));
   }
 
   private CompletableFuture<Set<Long>> findImportedDirectories(List<SettledClaim> claims) {
@@ -119,32 +121,46 @@ public record ClaimResolver(
   }
 
   private CompletableFuture<Void> resolveSettled(List<SettledClaim> claims) {
-    return directoryLimiter.runGroups(
-        claims, ClaimResolver::getParentPrefix, this::resolveSiblings);
+    return directoryLimiter.runGroups(claims, ClaimResolver::getScope, this::resolveGroup);
   }
 
-  private static String getParentPrefix(SettledClaim settled) {
-    return ReconcilerKeys.getParentPrefix(settled.key());
+  private static String getScope(SettledClaim settled) {
+    return SubtreeRows.getScope(settled.row());
   }
 
-  private CompletableFuture<Void> resolveSiblings(String prefix, List<SettledClaim> claims) {
+  private CompletableFuture<Void> resolveGroup(String scope, List<SettledClaim> claims) {
     long observedNanos = scheduler.nanoTime();
-    return probe
-        .observeKeys(prefix, Lists.transform(claims, SettledClaim::key))
+    return new SubtreeProbe(probe)
+        .findObjects(Lists.transform(claims, SettledClaim::key))
         .thenCompose(
-            listing ->
+            objects ->
                 Futures.mapAll(
                     claims,
-                    settled ->
-                        classifier.classifyObject(settled, listing.objects().get(settled.key()))))
+                    settled -> classifier.classifyObject(settled, objects.get(settled.key()))))
         .thenCompose(
             observations ->
-                Futures.runAll(
-                    Multimaps.index(
-                            observations,
-                            observed -> observed.settled().claim().getWrite().getDirectoryId())
-                        .asMap()
-                        .values(),
-                    group -> decider.resolveObservations(group, observedNanos)));
+                SubtreeRows.isSubtreeScope(scope)
+                    ? resolveSubtreeRows(observations, observedNanos)
+                    : resolveByDirectory(observations, observedNanos));
+  }
+
+  /** A delete belongs to no directory. */
+  private CompletableFuture<Void> resolveSubtreeRows(
+      List<ClaimObservation> observations, long observedNanos) {
+    ListMultimap<Boolean, ClaimObservation> byIsWrite =
+        Multimaps.index(observations, observed -> observed.settled().claim().hasWrite());
+    return CompletableFuture.allOf(
+        subtreeFinisher.finishClaims(byIsWrite.get(true)),
+        resolveByDirectory(byIsWrite.get(false), observedNanos));
+  }
+
+  private CompletableFuture<Void> resolveByDirectory(
+      List<ClaimObservation> observations, long observedNanos) {
+    return Futures.runAll(
+        Multimaps.index(
+                observations, observed -> observed.settled().claim().getWrite().getDirectoryId())
+            .asMap()
+            .values(),
+        group -> decider.resolveObservations(group, observedNanos));
   }
 }

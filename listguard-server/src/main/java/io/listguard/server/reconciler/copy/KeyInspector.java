@@ -57,7 +57,7 @@ record KeyInspector(RowFinder rowFinder, StoreProbe probe, OptionalLong freeSinc
             });
   }
 
-  private boolean isFree() {
+  boolean isFree() {
     return freeSinceNanos.isPresent();
   }
 

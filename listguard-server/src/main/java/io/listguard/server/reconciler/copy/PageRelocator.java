@@ -2,32 +2,28 @@ package io.listguard.server.reconciler.copy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.Entry;
-import io.listguard.server.bucket.queue.SmallDirectory;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ChangeBatch;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowAddress;
-import io.listguard.server.bucket.rows.RowFinder;
-import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.DirectoryIds;
-import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.namespace.IndexedDirectory;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * Starts or queues the relocation of one page of a renamed directory, and of everything under it.
@@ -41,14 +37,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class PageRelocator {
   private static final int MAX_CONCURRENT_PASSES = 16;
   private static final int MAX_SUBDIRECTORIES_PER_PASS = 256;
-  private static final int MAX_WEIGHT_PER_PASS = 8192;
-  private static final int MAX_DEPTH = 8;
+
   private static final int MAX_DELETE_ATTEMPTS = 3;
   private static final Duration DELETE_RETRY_DELAY = Duration.ofMillis(200);
 
+  private record Visit(SmallSubtree directory, KeyInspector inspector) {}
+
   private final WorkRecorder recorder;
   private final Index index;
-  private final RowFinder rowFinder;
+
   private final DirectoryViewReader views;
   private final Relocator relocator;
   private final DirectoryMarkerReconciler markers;
@@ -59,7 +56,7 @@ public final class PageRelocator {
     this.markers = markers;
     recorder = relocator.recorder();
     index = relocator.index();
-    rowFinder = relocator.rowFinder();
+
     views = relocator.views();
     passLimiter = new ConcurrencyLimiter(relocator.scheduler(), MAX_CONCURRENT_PASSES);
   }
@@ -102,8 +99,7 @@ public final class PageRelocator {
             view ->
                 view.isEmpty()
                     ? completedFuture(null)
-                    : pass.visitSubdirectories(
-                        view.get(), tasksByName, relocator.createInspector(), /* depth= */ 1),
+                    : pass.visitSubtrees(view.get(), tasksByName),
             relocator.scheduler())
         .thenCompose(unused -> pass.commit());
   }
@@ -114,8 +110,6 @@ public final class PageRelocator {
 
     /** A task that cannot be deleted runs when it is due, and finds nothing to do. */
     private final ChangeBatch obsoleteTasks = new ChangeBatch(index);
-
-    private final AtomicInteger remainingWeight = new AtomicInteger(MAX_WEIGHT_PER_PASS);
 
     CompletableFuture<Void> commit() {
       return newTasks
@@ -142,17 +136,17 @@ public final class PageRelocator {
       return relocator
           .relocateUnblockedFiles(view, tasksByName, inspector)
           .thenAcceptAsync(
-              claimedNames ->
-                  view.slots()
-                      .keySet()
-                      .forEach(
-                          name -> {
-                            if (needsTask(view, name, tasksByName)
-                                && !claimedNames.contains(name)) {
-                              queueFile(view, name, tasksByName);
-                            }
-                          }),
+              claimedNames -> queueFiles(view, tasksByName, claimedNames::contains),
               relocator.scheduler());
+    }
+
+    private void queueFiles(
+        DirectoryView view, Multimap<String, RowAddress> tasksByName, Predicate<String> isClaimed) {
+      for (String name : view.slots().keySet()) {
+        if (!isClaimed.test(name) && needsTask(view, name, tasksByName)) {
+          queueFile(view, name, tasksByName);
+        }
+      }
     }
 
     /** A file that was renamed back to its key needs no copy, but a check of its object. */
@@ -181,51 +175,128 @@ public final class PageRelocator {
           : Duration.ZERO;
     }
 
-    CompletableFuture<Void> visitSubdirectories(
-        DirectoryView view,
-        Multimap<String, RowAddress> tasksByName,
-        KeyInspector inspector,
-        int depth) {
-      Map<String, IndexedDirectory> candidates = new LinkedHashMap<>();
+    CompletableFuture<Void> visitSubtrees(
+        DirectoryView view, Multimap<String, RowAddress> tasksByName) {
+      var top = new SmallSubtree(view, tasksByName);
+      // The store is asked only once the claims need not wait long for their permits.
+      return top.readDescendants(index)
+          .thenCompose(
+              keyCount ->
+                  relocator
+                      .sender()
+                      .runWhenAdmitted(
+                          keyCount,
+                          () ->
+                              inspectChildren(top, relocator.createInspector())
+                                  .thenCompose(this::claimTogether)))
+          .thenCompose(others -> Futures.runAll(others, this::claimAlone));
+    }
+
+    /** Returns the small descendants of {@code parent}, and queues a walk for each other one. */
+    private CompletableFuture<List<Visit>> inspectChildren(
+        SmallSubtree parent, KeyInspector inspector) {
+      DirectoryView view = parent.view();
       for (String name : view.slots().keySet()) {
         Entry entry = view.getSlot(name).getEntry();
-        if (!entry.hasDirectory()) {
-          continue;
+        if (entry.hasDirectory() && !WorkRecorder.isTemporaryName(name)) {
+          parent.tasksByName().get(name).forEach(task -> deleteSlotTask(view, name, task));
         }
-        IndexedDirectory child = view.directory().resolveChild(name, entry);
-        boolean temporary = WorkRecorder.isTemporaryName(name);
-        if (!temporary) {
-          tasksByName.get(name).forEach(task -> deleteSlotTask(view, name, task));
-        }
-        // A directory from the store may still be imported, which its own walk waits for.
-        if (temporary || DirectoryIds.isBacked(child.getId()) || depth > MAX_DEPTH) {
-          queueWalk(child);
-        } else {
-          candidates.put(name, child);
+        if (entry.hasDirectory() && !parent.children().containsKey(name)) {
+          queueWalk(view.directory().resolveChild(name, entry));
         }
       }
-      List<String> names = List.copyOf(candidates.keySet());
       CompletableFuture<Map<String, KeyInspector>> inspectors =
-          inspector.inspectSubtrees(view.prefix(), names);
-      return Futures.runAll(
-          candidates.entrySet(),
-          child ->
-              inspectors
-                  .thenCompose(
-                      byName ->
-                          visitIfSmall(
-                              child.getValue(),
-                              view.timestamp(),
-                              byName.getOrDefault(child.getKey(), inspector),
-                              depth))
-                  // Its own walk repeats and reports a failure, which then delays no sibling.
-                  .exceptionally(failure -> false)
-                  .thenAccept(
-                      visited -> {
-                        if (!visited) {
-                          queueWalk(child.getValue());
-                        }
-                      }));
+          inspector.inspectSubtrees(view.prefix(), List.copyOf(parent.children().keySet()));
+      return Futures.mapAll(
+              parent.children().entrySet(),
+              child ->
+                  inspectors
+                      .thenCompose(
+                          byName ->
+                              inspectSubtree(
+                                  child.getValue(), byName.getOrDefault(child.getKey(), inspector)))
+                      .exceptionally(
+                          failure -> {
+                            queueWalk(child.getValue().view().directory());
+                            return List.of();
+                          }))
+          .thenApply(visits -> visits.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<Visit>> inspectSubtree(
+        SmallSubtree subtree, KeyInspector inspector) {
+      return inspectChildren(subtree, inspector)
+          .thenApply(
+              descendants ->
+                  ImmutableList.<Visit>builder()
+                      .add(new Visit(subtree, inspector))
+                      .addAll(descendants)
+                      .build());
+    }
+
+    /** Returns those of {@code visits} whose keys need further checks. */
+    private CompletableFuture<List<Visit>> claimTogether(List<Visit> visits) {
+      var claimer = new SubtreeClaimer(relocator.sender(), relocator.scheduler().nanoTime());
+      List<SmallSubtree> included = new ArrayList<>();
+      List<Visit> others = new ArrayList<>();
+      for (Visit visit : visits) {
+        SmallSubtree directory = visit.directory();
+        if (SubtreeClaimer.canClaim(directory.view(), visit.inspector())) {
+          included.add(directory);
+          claimer.addFiles(directory.view(), directory.tasksByName(), visit.inspector());
+          if (directory.lacksMarker()) {
+            claimer.addMarker(directory.view(), visit.inspector());
+          }
+        } else {
+          others.add(visit);
+        }
+      }
+      return claimer
+          .startAttempts()
+          .thenApplyAsync(
+              claimedKeys -> {
+                for (SmallSubtree directory : included) {
+                  String prefix = directory.view().prefix();
+                  queueFiles(
+                      directory.view(),
+                      directory.tasksByName(),
+                      name -> claimedKeys.contains(prefix + name));
+                  finishDirectory(directory, claimedKeys.contains(prefix));
+                }
+                return others;
+              },
+              relocator.scheduler());
+    }
+
+    private CompletableFuture<Void> claimAlone(Visit visit) {
+      SmallSubtree directory = visit.directory();
+      DirectoryView view = directory.view();
+      return Futures.call(() -> relocateFiles(view, directory.tasksByName(), visit.inspector()))
+          .thenCompose(
+              unused ->
+                  directory.lacksMarker()
+                      ? markers.startMarkerWrite(view, visit.inspector())
+                      : completedFuture(false))
+          .thenAccept(claimedMarker -> finishDirectory(directory, claimedMarker))
+          .exceptionally(
+              failure -> {
+                queueWalk(view.directory());
+                return null;
+              });
+    }
+
+    private void finishDirectory(SmallSubtree directory, boolean claimedMarker) {
+      DirectoryView view = directory.view();
+      long directoryId = view.directory().getId();
+      if (directory.hasMarkerRows() || (directory.lacksMarker() && !claimedMarker)) {
+        newTasks.add(
+            DirectoryIds.getLinkPartition(directoryId),
+            transaction -> recorder.addMarkerTask(transaction, directoryId, Duration.ZERO));
+      }
+      directory
+          .tasksByName()
+          .get(ReconcilerKeys.SHARD_NAME)
+          .forEach(task -> deleteShardTask(view, task));
     }
 
     private void deleteSlotTask(DirectoryView view, String name, RowAddress task) {
@@ -237,6 +308,7 @@ public final class PageRelocator {
           });
     }
 
+    /** The walk also repeats and reports a failure, which then delays no sibling. */
     private void queueWalk(IndexedDirectory directory) {
       newTasks.add(
           index.getLayout(directory.getId()).getShardPartition(0),
@@ -248,76 +320,12 @@ public final class PageRelocator {
                   getDelay(directory.path().getName())));
     }
 
-    private CompletableFuture<Boolean> visitIfSmall(
-        IndexedDirectory directory, long timestamp, KeyInspector inspector, int depth) {
-      if (remainingWeight.get() <= 0) {
-        return completedFuture(false);
-      }
-      return SmallDirectory.read(rowFinder, directory.getId(), timestamp)
-          .thenCompose(
-              found -> {
-                if (found.isEmpty()
-                    || !found.get().getRows(Table.MOVED_DIRECTORY).isEmpty()
-                    || remainingWeight.addAndGet(-found.get().getWeight()) < 0) {
-                  return completedFuture(false);
-                }
-                DirectoryView view =
-                    new DirectoryView(
-                            directory,
-                            directory.path().toPrefix(),
-                            timestamp,
-                            /* merged= */ false,
-                            /* neverWritten= */ found.get().entries().version() == 0,
-                            Map.of())
-                        .withSlots(found.get().entries().slots());
-                return visitDirectory(view, found.get(), inspector, depth)
-                    .thenApply(unused -> true);
-              });
-    }
-
-    private CompletableFuture<Void> visitDirectory(
-        DirectoryView view, SmallDirectory directory, KeyInspector inspector, int depth) {
-      Multimap<String, RowAddress> tasksByName = ArrayListMultimap.create();
-      for (StoredRow task : directory.getRows(Table.SLOT_TASK)) {
-        tasksByName.put(ReconcilerKeys.getSlotKey(task).name(), task.address());
-      }
-      boolean needsMarkerTask =
-          tasksByName.containsKey(ReconcilerKeys.MARKER_NAME)
-              || !directory.getRows(Table.MARKER).isEmpty();
-      return CompletableFuture.allOf(
-              relocateFiles(view, tasksByName, inspector),
-              visitSubdirectories(view, tasksByName, inspector, depth + 1),
-              reconcileMarkers(view, inspector, needsMarkerTask))
-          .thenRun(
-              () ->
-                  tasksByName
-                      .get(ReconcilerKeys.SHARD_NAME)
-                      .forEach(task -> deleteShardTask(view, task)));
-    }
-
     private void deleteShardTask(DirectoryView view, RowAddress task) {
       obsoleteTasks.add(
           task.partition(),
           transaction -> {
             transaction.requireUnchanged(view.directory().getId(), view.timestamp());
             task.delete(transaction);
-          });
-    }
-
-    private CompletableFuture<Void> reconcileMarkers(
-        DirectoryView view, KeyInspector inspector, boolean needsTask) {
-      CompletableFuture<Boolean> reconciled =
-          needsTask || !view.slots().isEmpty()
-              ? completedFuture(!needsTask)
-              : markers.startMarkerWrite(view, inspector);
-      return reconciled.thenAccept(
-          done -> {
-            if (!done) {
-              newTasks.add(
-                  DirectoryIds.getLinkPartition(view.directory().getId()),
-                  transaction ->
-                      recorder.addMarkerTask(transaction, view.directory().getId(), Duration.ZERO));
-            }
           });
     }
   }

@@ -71,7 +71,7 @@ public record Relocator(
     StoreClock clock,
     DirectChanges directChanges,
     ClaimSender sender) {
-  private static final String SUCCESS_NAME = "_SUCCESS";
+  static final String SUCCESS_NAME = "_SUCCESS";
 
   /**
    * A tool that uploads a tree concurrently may commit {@code _SUCCESS} just before its siblings.

@@ -2,6 +2,8 @@ package io.listguard.server.reconciler.delete;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
 import io.listguard.protocol.wire.DirectoryEntry;
@@ -13,12 +15,12 @@ import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.NamedSlot;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -58,38 +60,92 @@ public final class DeletedSubtreeReader {
       return completedFuture(Map.<Long, Contents>of())
           .thenComposeAsync(action, index.getScheduler());
     }
-    var read = new Read();
+    Map<Long, Contents> descendants = new HashMap<>();
     return limiter.run(
         () ->
-            read.readSubdirectories(slots, /* depth= */ 1)
-                .thenComposeAsync(unused -> action.apply(read.descendants), index.getScheduler()));
+            readLevel(slots, /* depth= */ 1, MAX_WEIGHT, descendants)
+                .thenComposeAsync(unused -> action.apply(descendants), index.getScheduler()));
   }
 
   /** Returns nothing for a large directory. No prefix lock may cover its backing prefix. */
   CompletableFuture<Optional<Contents>> readDirectory(long directoryId) {
+    return readDirectories(List.of(directoryId), MAX_WEIGHT)
+        .thenApply(found -> Optional.ofNullable(found.get(directoryId)));
+  }
+
+  private CompletableFuture<Void> readLevel(
+      List<NamedSlot> slots, int depth, int maxWeight, Map<Long, Contents> descendants) {
+    List<DirectoryEntry> candidates =
+        selectDirectories(slots).stream().limit(maxWeight / SmallDirectory.MIN_WEIGHT).toList();
+    if (candidates.isEmpty() || depth > MAX_DEPTH) {
+      return completedFuture(null);
+    }
+    return Futures.filterAll(
+            candidates,
+            directory ->
+                rowFinder
+                    .isPrefixLocked(directory.getBackingPrefix())
+                    .thenApply(importing -> !importing))
+        .thenCompose(
+            unlocked ->
+                readDirectories(
+                    Lists.transform(unlocked, DirectoryEntry::getDirectoryId), maxWeight))
+        .thenCompose(
+            found -> {
+              List<NamedSlot> nextSlots = new ArrayList<>();
+              int remainingWeight = maxWeight;
+              for (DirectoryEntry candidate : candidates) {
+                Contents contents = found.get(candidate.getDirectoryId());
+                if (contents != null && contents.directory().getWeight() <= remainingWeight) {
+                  remainingWeight -= contents.directory().getWeight();
+                  descendants.put(candidate.getDirectoryId(), contents);
+                  nextSlots.addAll(contents.directory().entries().slots());
+                }
+              }
+              return readLevel(nextSlots, depth + 1, remainingWeight, descendants);
+            });
+  }
+
+  /** Returns the small ones of {@code directoryIds}. See {@link SmallDirectory#readAll}. */
+  private CompletableFuture<Map<Long, Contents>> readDirectories(
+      List<Long> directoryIds, int maxSlotCount) {
     return index
         .takeTimestamp()
         .thenCompose(
             timestamp ->
-                SmallDirectory.read(rowFinder, directoryId, timestamp)
+                SmallDirectory.readAll(index, directoryIds, maxSlotCount, timestamp)
                     .thenCompose(
-                        found ->
-                            found.isEmpty()
-                                ? completedFuture(Optional.empty())
-                                : readTombstones(directoryId, found.get().entries(), timestamp)
-                                    .thenApply(
-                                        slots -> Optional.of(new Contents(found.get(), slots)))));
+                        directories -> addTombstones(directories, maxSlotCount, timestamp)));
   }
 
-  private CompletableFuture<List<NamedSlot>> readTombstones(
-      long directoryId, DirectoryRead entries, long timestamp) {
-    return entries.slotCount() == entries.slots().size()
-        ? completedFuture(List.of())
-        : index
-            .getDirectories()
-            .scanPage(
-                directoryId, /* tombstones= */ true, "", SmallDirectory.MAX_SLOT_COUNT, timestamp)
-            .thenApply(DirectoryRead::slots);
+  private CompletableFuture<Map<Long, Contents>> addTombstones(
+      Map<Long, SmallDirectory> directories, int maxSlotCount, long timestamp) {
+    return index
+        .getDirectories()
+        .getShardBatches()
+        .scanFirstPages(
+            Maps.filterValues(directories, DeletedSubtreeReader::hasTombstones).keySet(),
+            /* tombstones= */ true,
+            SmallDirectory.MAX_SLOT_COUNT,
+            maxSlotCount,
+            timestamp)
+        .thenApply(
+            pages -> {
+              Map<Long, Contents> contents = new HashMap<>();
+              directories.forEach(
+                  (id, directory) -> {
+                    DirectoryRead page = pages.get(id);
+                    if (page != null || !hasTombstones(directory)) {
+                      contents.put(
+                          id, new Contents(directory, page == null ? List.of() : page.slots()));
+                    }
+                  });
+              return contents;
+            });
+  }
+
+  private static boolean hasTombstones(SmallDirectory directory) {
+    return directory.entries().slotCount() != directory.entries().slots().size();
   }
 
   private static List<DirectoryEntry> selectDirectories(List<NamedSlot> slots) {
@@ -97,39 +153,5 @@ public final class DeletedSubtreeReader {
         .filter(named -> named.getSlot().getEntry().hasDirectory())
         .map(named -> named.getSlot().getEntry().getDirectory())
         .toList();
-  }
-
-  private final class Read {
-    final Map<Long, Contents> descendants = new ConcurrentHashMap<>();
-    private final AtomicInteger remainingWeight = new AtomicInteger(MAX_WEIGHT);
-
-    CompletableFuture<Void> readSubdirectories(List<NamedSlot> slots, int depth) {
-      if (depth > MAX_DEPTH || remainingWeight.get() <= 0) {
-        return completedFuture(null);
-      }
-      return Futures.runAll(
-          selectDirectories(slots),
-          directory ->
-              rowFinder
-                  .isPrefixLocked(directory.getBackingPrefix())
-                  .thenCompose(
-                      importing ->
-                          importing
-                              ? completedFuture(null)
-                              : addDirectory(directory.getDirectoryId(), depth)));
-    }
-
-    private CompletableFuture<Void> addDirectory(long directoryId, int depth) {
-      return readDirectory(directoryId)
-          .thenCompose(
-              found -> {
-                if (found.isEmpty()
-                    || remainingWeight.addAndGet(-found.get().directory().getWeight()) < 0) {
-                  return completedFuture(null);
-                }
-                descendants.put(directoryId, found.get());
-                return readSubdirectories(found.get().directory().entries().slots(), depth + 1);
-              });
-    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.listguard.protocol.wire.Entry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.marker.MarkerFinder;
 import io.listguard.server.bucket.marker.MarkerRows;
 import io.listguard.server.bucket.proto.DirectoryTask;
@@ -34,6 +35,7 @@ import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.RenameDates;
 import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.delete.DeletedSubtreeReader.Contents;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,13 +87,17 @@ public record DirectoryPurger(
                         ChangeBatch.finishTask(
                             index,
                             row,
-                            transaction ->
-                                purgeDirectory(
-                                    transaction,
-                                    ReconcilerKeys.getId(row),
-                                    task,
-                                    contents,
-                                    descendants))));
+                            transaction -> {
+                              var releases = new SubtreeReleases();
+                              purgeDirectory(
+                                  transaction,
+                                  ReconcilerKeys.getId(row),
+                                  task,
+                                  contents,
+                                  descendants,
+                                  releases);
+                              releases.writeRows(transaction, recorder, row.address().partition());
+                            })));
   }
 
   private CompletableFuture<Optional<Progress>> purgeNextPage(StoredRow row, DirectoryTask task) {
@@ -130,7 +136,9 @@ public record DirectoryPurger(
       boolean clearsSlots) {
     long directoryId = ReconcilerKeys.getId(row);
     Transaction transaction = index.beginBackgroundTransaction();
-    releaseSlots(transaction, directoryId, task, chunk, descendants);
+    var releases = new SubtreeReleases();
+    releaseSlots(transaction, directoryId, task, chunk, descendants, releases);
+    releases.writeRows(transaction, recorder, row.address().partition());
     if (clearsSlots) {
       clearSlots(transaction, directoryId, chunk);
     }
@@ -150,14 +158,29 @@ public record DirectoryPurger(
       long directoryId,
       DirectoryTask task,
       Contents contents,
-      Map<Long, Contents> descendants) {
+      Map<Long, Contents> descendants,
+      SubtreeReleases releases) {
     SmallDirectory directory = contents.directory();
-    releaseSlots(transaction, directoryId, task, directory.entries().slots(), descendants);
+    releaseSlots(
+        transaction, directoryId, task, directory.entries().slots(), descendants, releases);
     clearSlots(transaction, directoryId, directory.entries().slots());
     clearSlots(transaction, directoryId, contents.tombstones());
     directory.getRows(Table.SLOT_TASK).forEach(row -> row.address().delete(transaction));
     directory.getRows(Table.MOVED_DIRECTORY).forEach(row -> row.address().delete(transaction));
-    directory.getRows(Table.MARKER).forEach(marker -> purgeMarker(transaction, marker, task));
+    for (StoredRow row : directory.getRows(Table.MARKER)) {
+      Marker marker = row.parse(Marker.parser());
+      if (DirectoryIds.isBacked(directoryId)
+          || marker.getAdopted()
+          || !MarkerRows.getObjectKey(row).equals(task.getPrefix())) {
+        purgeMarker(transaction, row, task);
+      } else {
+        row.delete(transaction);
+        releases.addObject(
+            task.getPrefix(),
+            marker.getEtag(),
+            MarkerRows.getVersions(row, getAnyBeforeSecond(row, task)));
+      }
+    }
     // Without a header there is nothing to drop.
     if (directory.entries().version() != 0 || DirectoryIds.isBacked(directoryId)) {
       transaction.dropDirectory(directoryId);
@@ -201,7 +224,8 @@ public record DirectoryPurger(
       long directoryId,
       DirectoryTask task,
       List<NamedSlot> slots,
-      Map<Long, Contents> descendants) {
+      Map<Long, Contents> descendants,
+      SubtreeReleases releases) {
     Removal removal = task.getRemoval();
     var renames = new RenameDates(task.getRenameEpochSecondsList());
     boolean nonRecursive = Removals.isNonRecursive(removal);
@@ -224,16 +248,22 @@ public record DirectoryPurger(
         if (contents == null) {
           ReconcilerKeys.locateById(Table.DELETED_DIRECTORY, childId).put(transaction, childTask);
         } else {
-          purgeDirectory(transaction, childId, childTask, contents, descendants);
+          purgeDirectory(transaction, childId, childTask, contents, descendants, releases);
         }
       } else if (entry.hasFile() && nonRecursive) {
         rowKeys.locateOwnershipRow(entry.getFile().getObjectKey()).delete(transaction);
       } else if (entry.hasFile()) {
+        FileEntry file = entry.getFile();
+        boolean atOwnKey = file.getObjectKey().equals(task.getPrefix() + key.name());
         ReleasedVersions.Builder versions =
-            entry.getFile().getObjectKey().equals(task.getPrefix() + key.name())
+            atOwnKey
                 ? WorkRecorder.getVersionsBefore(entry, removal.getLatestEpochSecond() + 1)
                 : WorkRecorder.getRenamedVersions(entry, renames);
-        files.put(key, new WorkRecorder.ReleasedFile(entry.getFile(), versions.build()));
+        if (atOwnKey && file.getCopyEpochSecond() != 0 && !DirectoryIds.isBacked(directoryId)) {
+          releases.addObject(file.getObjectKey(), StoreView.getObjectEtag(file), versions.build());
+        } else {
+          files.put(key, new WorkRecorder.ReleasedFile(file, versions.build()));
+        }
       }
     }
     recorder.releaseFiles(transaction, files, slot -> DirectoryIds.getLinkPartition(directoryId));
@@ -284,17 +314,22 @@ public record DirectoryPurger(
       MarkerRows.deleteRow(transaction, recorder, marker);
       rowKeys.locateOwnershipRow(MarkerRows.getObjectKey(marker)).delete(transaction);
     } else {
-      long anyBeforeSecond = 0;
-      if (Removals.isDated(removal) && !Removals.isNonRecursive(removal)) {
-        long second =
-            MarkerRows.getMarkerKeys(task.getPrefix()).contains(MarkerRows.getObjectKey(marker))
-                ? removal.getLatestEpochSecond()
-                : new RenameDates(task.getRenameEpochSecondsList())
-                    .findFirstRename(marker.parse(Marker.parser()).getEpochSecond());
-        anyBeforeSecond = second + 1;
-      }
-      MarkerRows.releaseMarker(transaction, recorder, marker, anyBeforeSecond);
+      MarkerRows.releaseMarker(transaction, recorder, marker, getAnyBeforeSecond(marker, task));
     }
+  }
+
+  /** Returns the date before which the removal covers any version at the key of {@code marker}. */
+  private static long getAnyBeforeSecond(StoredRow marker, DirectoryTask task) {
+    Removal removal = task.getRemoval();
+    if (!Removals.isDated(removal) || Removals.isNonRecursive(removal)) {
+      return 0;
+    }
+    long second =
+        MarkerRows.getMarkerKeys(task.getPrefix()).contains(MarkerRows.getObjectKey(marker))
+            ? removal.getLatestEpochSecond()
+            : new RenameDates(task.getRenameEpochSecondsList())
+                .findFirstRename(marker.parse(Marker.parser()).getEpochSecond());
+    return second + 1;
   }
 
   /** Under a temporary name, the tasks would otherwise be pending for the whole copy delay. */
