@@ -81,7 +81,7 @@ class Cluster:
     def read_request_log(self):
         """Returns the store's (time in seconds, operation, key) records in time order. Needs simulator.log-requests=true."""
         lines = [line.split("\t") for path in self.directory.glob("store-*/data/requests.log") for line in path.read_text().splitlines()]
-        return sorted((int(fields[0]) / 1000, fields[1], unquote_plus(fields[2])) for fields in lines if len(fields) == 6)
+        return sorted((int(fields[0]) / 1000, fields[1], unquote_plus(fields[2])) for fields in lines if len(fields) >= 6)
 
 
 def wait_until(condition, timeout_seconds, interval_seconds=1):

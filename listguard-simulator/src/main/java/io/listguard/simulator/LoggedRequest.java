@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param resultCount the number of objects and common prefixes that a read or listing showed
  * @param startKey the first key that a listing covered
  * @param endKey the first key that a listing did not cover, or empty if it reached the prefix's end
+ * @param recursive whether it is a listing without a delimiter, which shows the keys at any depth
  */
 public record LoggedRequest(
     long timeMillis,
@@ -26,7 +27,8 @@ public record LoggedRequest(
     String key,
     int resultCount,
     String startKey,
-    String endKey) {
+    String endKey,
+    boolean recursive) {
   public static final String FILE_NAME = "requests.log";
 
   /** Parses one line of {@link #FILE_NAME}. */
@@ -42,11 +44,12 @@ public record LoggedRequest(
         fields.get(2),
         Integer.parseInt(fields.get(3)),
         fields.get(4),
-        fields.get(5));
+        fields.get(5),
+        Boolean.parseBoolean(fields.get(6)));
   }
 
   String formatLine() {
-    return Stream.of(timeMillis, operation, key, resultCount, startKey, endKey)
+    return Stream.of(timeMillis, operation, key, resultCount, startKey, endKey, recursive)
         .map(field -> SignatureV4.PATH_ESCAPER.escape(field.toString()))
         .collect(Collectors.joining("\t"));
   }

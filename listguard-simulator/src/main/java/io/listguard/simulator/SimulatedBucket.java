@@ -97,7 +97,14 @@ final class SimulatedBucket implements S3Backend {
 
   private void logAccess(S3Operation operation, String key, int resultCount) {
     log.accept(
-        new LoggedRequest(scheduler.currentTimeMillis(), operation, key, resultCount, "", ""));
+        new LoggedRequest(
+            scheduler.currentTimeMillis(),
+            operation,
+            key,
+            resultCount,
+            "",
+            "",
+            /* recursive= */ false));
   }
 
   @Override
@@ -253,7 +260,8 @@ final class SimulatedBucket implements S3Backend {
                       request.prefix(),
                       page.getListedCount(),
                       startKey.toStringUtf8(),
-                      resumeKey.toStringUtf8()));
+                      resumeKey.toStringUtf8(),
+                      request.delimiter().isEmpty()));
               if (hasQuirk(Quirk.DIRECTORY_ORDER)) {
                 objects.sort(
                     Comparator.comparing(

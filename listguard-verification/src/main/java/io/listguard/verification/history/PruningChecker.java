@@ -10,9 +10,9 @@ import java.util.TreeMap;
 
 /**
  * Checks prunes against the store's request log (G3). Before a prune, the object must have been
- * deleted, and a LIST within its directory must have covered its key a lag bound later. The log
- * does not name senders, so this is evidence of the pruner's LIST only if no client listed the
- * directory. Keys must be ASCII and never created again.
+ * deleted, and a LIST within its directory, or one without a delimiter, must have covered its key a
+ * lag bound later. The log does not name senders, so this is evidence of the pruner's LIST only if
+ * no client listed the directory. Keys must be ASCII and never created again.
  */
 public final class PruningChecker {
   /** The tombstone of an object at {@code key} was pruned no later than {@code observedTime}. */
@@ -61,7 +61,7 @@ public final class PruningChecker {
   }
 
   static boolean coversKey(LoggedRequest listing, String key) {
-    return key.indexOf('/', listing.key().length()) < 0
+    return (listing.recursive() || key.indexOf('/', listing.key().length()) < 0)
         && key.compareTo(listing.startKey()) >= 0
         && (listing.endKey().isEmpty() || key.compareTo(listing.endKey()) < 0);
   }

@@ -41,7 +41,8 @@ class DeleteRaceCheckerTest {
   }
 
   private void addRequest(long timeMillis, S3Operation operation, String key) {
-    checker.addRequest(new LoggedRequest(timeMillis, operation, key, 0, "", ""));
+    checker.addRequest(
+        new LoggedRequest(timeMillis, operation, key, 0, "", "", /* recursive= */ false));
   }
 
   private List<Violation> findViolations() {

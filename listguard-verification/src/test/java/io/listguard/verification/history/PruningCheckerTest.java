@@ -40,17 +40,29 @@ class PruningCheckerTest {
   }
 
   @Test
+  void acceptsRecursiveListingOnlyIfItCoversKey() {
+    assertThat(checkRequests(DELETE, createRecursiveListing("", ""))).isEmpty();
+    assertThat(checkRequests(DELETE, createRecursiveListing("", "d/e"))).hasSize(1);
+    assertThat(checkRequests(DELETE, createRecursiveListing("e", ""))).hasSize(1);
+  }
+
+  private static LoggedRequest createRecursiveListing(String prefix, String endKey) {
+    return new LoggedRequest(60, S3Operation.LIST, prefix, 0, "", endKey, /* recursive= */ true);
+  }
+
+  @Test
   void rejectsLateCopy() {
     assertThat(checkRequests(DELETE, LIST, createWrite(120, S3Operation.PUT))).hasSize(1);
   }
 
   private static LoggedRequest createWrite(long millis, S3Operation operation) {
-    return new LoggedRequest(millis, operation, "d/f", 0, "", "");
+    return new LoggedRequest(millis, operation, "d/f", 0, "", "", /* recursive= */ false);
   }
 
   private static LoggedRequest createListing(
       long millis, String prefix, String startKey, String endKey) {
-    return new LoggedRequest(millis, S3Operation.LIST, prefix, 0, startKey, endKey);
+    return new LoggedRequest(
+        millis, S3Operation.LIST, prefix, 0, startKey, endKey, /* recursive= */ false);
   }
 
   private static List<Violation> checkRequests(LoggedRequest... requests) {
