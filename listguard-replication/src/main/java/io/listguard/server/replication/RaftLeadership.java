@@ -6,19 +6,16 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
-import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.TermReport;
-import io.listguard.server.replication.topology.Members;
 import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowBatchCodec;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +32,7 @@ final class RaftLeadership implements Leadership {
   private final HostContext host;
   private final long term;
   private final EntryBacklog unsyncedEntries = new EntryBacklog();
+  private final QuorumPoller poller;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
   /** The state machine completes it, and SOFAJRaft runs it if the outcome is unknown. */
@@ -48,31 +46,18 @@ final class RaftLeadership implements Leadership {
     }
   }
 
-  private final class Confirmation {
-    final CompletableFuture<Void> result = new CompletableFuture<>();
-    private final Map<Integer, Boolean> replies = new ConcurrentHashMap<>(4);
-    private final Members members;
-
-    Confirmation(Members members) {
-      this.members = members;
-    }
-
-    void recordReply(int nodeId, boolean confirms) {
-      replies.put(nodeId, confirms);
-      if (members.hasQuorum(id -> replies.getOrDefault(id, false))) {
-        result.complete(null);
-      } else if (!members.hasQuorum(id -> replies.getOrDefault(id, true))) {
-        result.completeExceptionally(createError(ErrorCode.UNAVAILABLE, "has no quorum"));
-      }
-    }
-  }
-
   RaftLeadership(Replica replica, RaftNode node, ReplicaRows rows, HostContext host, long term) {
     this.replica = replica;
     this.node = node;
     this.rows = rows;
     this.host = host;
     this.term = term;
+    poller =
+        new QuorumPoller(
+            host.config().nodeId(),
+            this::hasNoLaterTerm,
+            CompletableFuture.delayedExecutor(
+                QuorumPoller.INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
   }
 
   @Override
@@ -139,20 +124,21 @@ final class RaftLeadership implements Leadership {
     if (!isCurrent()) {
       return CompletableFuture.failedFuture(createError(ErrorCode.UNAVAILABLE, "has ended"));
     }
-    Members members = replica.getMembers();
-    var confirmation = new Confirmation(members);
-    for (int nodeId : members.allIds()) {
-      if (nodeId == host.config().nodeId()) {
-        confirmation.recordReply(nodeId, true);
-      } else {
-        var request = Peers.newRequest(RaftRequest.Type.GET_TERM, getGroupId());
-        Futures.addCallback(
-            host.peers().call(nodeId, request, node.getFallbackTimeout()),
-            reply -> confirmation.recordReply(nodeId, reply.getTerm() <= term),
-            failure -> confirmation.recordReply(nodeId, false));
-      }
-    }
-    return confirmation.result;
+    return poller
+        .pollQuorum(replica.getMembers())
+        .thenAccept(
+            confirmed -> {
+              if (!confirmed) {
+                throw createError(ErrorCode.UNAVAILABLE, "has no quorum");
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> hasNoLaterTerm(int followerId) {
+    var request = Peers.newRequest(RaftRequest.Type.GET_TERM, getGroupId());
+    return host.peers()
+        .call(followerId, request, node.getFallbackTimeout())
+        .thenApply(reply -> reply.getTerm() <= term);
   }
 
   @Override
