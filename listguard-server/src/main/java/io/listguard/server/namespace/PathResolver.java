@@ -128,7 +128,7 @@ public final class PathResolver {
                         List.of(slot.getEntry().getDirectory().getDirectoryId()),
                         new ValidInterval(slot.getVersion(), timestamp)));
               } else {
-                otherSlots.addSlot(key, slot, read.merged(), timestamp);
+                otherSlots.addSlot(key, read, timestamp);
               }
               return new SlotCache.CachedRead(slot, read.merged());
             });

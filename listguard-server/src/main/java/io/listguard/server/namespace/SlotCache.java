@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
@@ -14,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files, tombstones and empty slots that paths have led to on this node, whether or not it has
- * a replica of them.
+ * a replica of them. A {@link DirectoryCache} takes over the directories with many of them.
  *
  * <p>Invariant: a slot is returned for timestamp T only if it was read at or before T, and the
  * write feed names no write to its directory since.
  */
 final class SlotCache {
-  private static final int HEAP_SHARE_DIVISOR = 24;
+  private static final int SLOT_HEAP_DIVISOR = 64;
+  private static final int DIRECTORY_HEAP_DIVISOR = 24;
 
   /** A value is the timestamp of the read, the merged flag, and the slot. */
   private static final int SLOT_OFFSET = Long.BYTES + 1;
@@ -35,25 +37,33 @@ final class SlotCache {
 
   private final Index index;
   private final ByteCache slots =
-      new ByteCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+      new ByteCache(Runtime.getRuntime().maxMemory() / SLOT_HEAP_DIVISOR);
+  private final DirectoryCache directories;
 
   SlotCache(Index index) {
     this.index = index;
+    directories =
+        new DirectoryCache(index, Runtime.getRuntime().maxMemory() / DIRECTORY_HEAP_DIVISOR);
   }
 
-  /** {@code slot} and {@code merged} were read at {@code timestamp}. */
-  void addSlot(SlotKey key, Slot slot, boolean merged, long timestamp) {
+  /** {@code read} has the slot of {@code key} at {@code timestamp}. */
+  void addSlot(SlotKey key, DirectoryRead read, long timestamp) {
     if (index.isUnwritten(key.directoryId(), timestamp - MIN_UNWRITTEN_NANOS)) {
       slots.putValue(
           encodeKey(key),
           Bytes.concat(
               Longs.toByteArray(timestamp),
-              new byte[] {(byte) (merged ? 1 : 0)},
-              slot.toByteArray()));
+              new byte[] {(byte) (read.merged() ? 1 : 0)},
+              read.slots().get(0).getSlot().toByteArray()));
+      directories.recordRead(key.directoryId(), read);
     }
   }
 
   @Nullable CachedRead findSlot(SlotKey key, long timestamp) {
+    Slot loaded = directories.findSlot(key, timestamp);
+    if (loaded != null) {
+      return new CachedRead(loaded, /* merged= */ false);
+    }
     byte[] value = slots.findValue(encodeKey(key));
     if (value == null || timestamp > index.getLatestTimestamp()) {
       return null;

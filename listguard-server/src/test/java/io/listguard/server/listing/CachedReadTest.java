@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ListRequest;
+import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.namespace.Location;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,72 @@ class CachedReadTest {
 
     assertThat(hasFile("/d/0", takeTimestamp())).isFalse();
     assertThat(hasFile("/d/" + FILE_COUNT, takeTimestamp())).isTrue();
+  }
+
+  /** Reads enough absent names of /d to make the node load it. */
+  private void loadDirectory() {
+    for (int i = 0; i < FILE_COUNT; i++) {
+      assertThat(hasFile("/d/absent-" + i, takeTimestamp())).isFalse();
+    }
+    fixture.world.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void loadedDirectoryAnswersForNamesThatWereNeverRead() {
+    for (int i = FILE_COUNT; i < 8 * FILE_COUNT; i++) {
+      fixture.createFile("/d/" + i, i);
+    }
+    fixture.deletePath("/d/0");
+    fixture.world.runFor(Duration.ofSeconds(2));
+    loadDirectory();
+    long timestamp = takeTimestamp();
+    long directoryId =
+        ((Location.Directory) fixture.world.await(locatePath("/d", timestamp))).directory().getId();
+    List<NamedSlot> expected =
+        fixture
+            .world
+            .await(
+                node.index().getDirectories().scanPage(directoryId, false, "", 10_000, timestamp))
+            .slots();
+    shardRequestCount = 0;
+
+    assertThat(expected).hasSize(8 * FILE_COUNT - 1);
+    for (NamedSlot named : expected) {
+      var file =
+          (Location.File) fixture.world.await(locatePath("/d/" + named.getName(), timestamp));
+      assertThat(file.slot()).isEqualTo(named.getSlot());
+    }
+    assertThat(hasFile("/d/0", timestamp)).isFalse();
+    assertThat(hasFile("/d/never-created", timestamp)).isFalse();
+    assertThat(shardRequestCount).isZero();
+  }
+
+  @Test
+  void writeInvalidatesALoadedDirectory() {
+    loadDirectory();
+
+    fixture.renamePath("/d/0", "/d/renamed");
+
+    assertThat(hasFile("/d/0", takeTimestamp())).isFalse();
+    assertThat(hasFile("/d/renamed", takeTimestamp())).isTrue();
+  }
+
+  @Test
+  void loadedDirectoryIsNotUsedAtAnEarlierTimestamp() {
+    long before = takeTimestamp();
+    fixture.deletePath("/d/0");
+    fixture.world.runFor(Duration.ofSeconds(2));
+    loadDirectory();
+
+    assertThat(hasFile("/d/0", before)).isTrue();
+  }
+
+  @Test
+  void mergedDirectoryIsNotLoaded() {
+    for (int i = 0; i < 4 * FILE_COUNT; i++) {
+      assertThat(fixture.world.await(locatePath("/only-in-the-store-" + i, takeTimestamp())))
+          .isInstanceOf(Location.Unindexed.class);
+    }
   }
 
   @Test
