@@ -53,7 +53,8 @@ public final class TransactionService implements Leadership.Listener, AutoClosea
   /** Bounds how long an idle node takes to learn of a new partition leader. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(32);
+  /** For file operations and background work. Other writes wait half as long. */
+  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(64);
 
   /** With this many writes on a node, the fixed cost of its batches is small. */
   private static final int FULL_BATCH_WRITE_COUNT = 512;

@@ -83,13 +83,14 @@ final class RaftLeadership implements Leadership {
   @Override
   public CompletableFuture<Void> append(RowBatch batch) {
     try {
-      byte[] entry = RowBatchCodec.encode(batch);
-      int byteCount = entry.length;
+      byte[] encoded = RowBatchCodec.encode(batch);
       checkArgument(
-          byteCount <= MAX_ENTRY_BYTES,
+          encoded.length <= MAX_ENTRY_BYTES,
           "The batch has %s bytes, but the limit is %s",
-          byteCount,
+          encoded.length,
           MAX_ENTRY_BYTES);
+      byte[] entry = RowBatchCodec.compressBatch(encoded);
+      int byteCount = entry.length;
       return appendEntry(ByteBuffer.wrap(entry))
           .thenAccept(index -> limitUnsyncedBytes(index, byteCount));
     } catch (IllegalArgumentException e) {

@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBatchCodec {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** A smaller batch is that of a quiet partition, whose caller should not wait for compression. */
+  private static final int MIN_COMPRESSED_BYTES = 1024;
+
+  /** Without entropy coding, which would gain only 3% (journal/1111-cost-of-a-log-entry.md). */
+  private static final int COMPRESSION_LEVEL = -1;
+
   private static final byte DELETE_TAG = 0x0;
   private static final byte PUT_TAG = 0x1;
   private static final byte DELETE_RANGE_TAG = 0xF;
@@ -49,6 +56,20 @@ public final class RowBatchCodec {
       throw new UncheckedIOException(e);
     }
     return bytes;
+  }
+
+  /** Returns an equivalent input of {@link RowStore#apply} that is no larger than {@code batch}. */
+  public static byte[] compressBatch(byte[] batch) {
+    if (batch.length < MIN_COMPRESSED_BYTES) {
+      return batch;
+    }
+    byte[] frame = ZstdFrames.compressBytes(batch, COMPRESSION_LEVEL);
+    return frame.length < batch.length ? frame : batch;
+  }
+
+  /** A batch starts with a sequence number of 0, and a zstd frame with a magic number. */
+  static byte[] decompressEntry(byte[] entry) {
+    return entry[0] == 0 ? entry : ZstdFrames.decompressFrame(entry);
   }
 
   private static List<Operation> listOperations(RowBatch batch) {

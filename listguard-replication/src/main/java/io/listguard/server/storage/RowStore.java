@@ -86,10 +86,10 @@ public final class RowStore implements ReplicaRows, AutoCloseable {
     return appliedIndex;
   }
 
-  /** Applies the output of {@link RowBatchCodec#encode} as the log entry at {@code index}. */
+  /** Applies an output of {@link RowBatchCodec} as the log entry at {@code index}. */
   public void apply(long index, byte[] encodedBatch) {
     RocksDB rows = acquireDatabase();
-    try (var batch = new WriteBatch(encodedBatch)) {
+    try (var batch = new WriteBatch(RowBatchCodec.decompressEntry(encodedBatch))) {
       engine.appliedBatches.recordEntry(encodedBatch.length, batch.count());
       batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(index));
       rows.write(engine.writeOptions, batch);

@@ -43,6 +43,19 @@ final class RowStoreTest {
   }
 
   @Test
+  void appliesACompressedBatch() {
+    var batch = new RowBatch();
+    ByteString value = ByteString.copyFromUtf8("value".repeat(1000));
+    batch.put(ByteString.copyFromUtf8("key"), value);
+    byte[] entry = RowBatchCodec.compressBatch(RowBatchCodec.encode(batch));
+
+    store.apply(1, entry);
+
+    assertThat(entry).hasSizeLessThan(100);
+    assertThat(store.get(ByteString.copyFromUtf8("key"))).isEqualTo(value);
+  }
+
+  @Test
   void behavesLikeASortedMapAcrossRestartsAndCheckpoints() {
     NavigableMap<ByteString, ByteString> model =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());

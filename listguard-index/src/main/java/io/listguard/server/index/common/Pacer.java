@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
  *
  * <p>Batches start when no caller has arrived for an idle timeout, which grows with the number of
  * concurrent callers and is zero for a few. They start at the latest with {@code fullCallerCount}
- * callers, or at the next multiple of {@code maxDelay}.
+ * callers, or at the next multiple of {@code maxDelay}. An expedited batch waits half as long.
  */
 public final class Pacer {
   private static final int UNPACED_CALLER_COUNT = 3;
@@ -24,6 +24,7 @@ public final class Pacer {
   private final int fullCallerCount;
 
   private List<Runnable> delayedBatches = new ArrayList<>();
+  private List<Runnable> expeditedBatches = new ArrayList<>();
   private long startCount;
   private long lastArrivalNanos;
   private int newCallerCount;
@@ -78,8 +79,44 @@ public final class Pacer {
       expectedStartCount = startCount;
     }
     long nowNanos = scheduler.nanoTime();
-    startWhenDue(
-        expectedStartCount, nowNanos + maxDelayNanos - Math.floorMod(nowNanos, maxDelayNanos));
+    startWhenDue(expectedStartCount, nowNanos + getNanosUntilMultiple(nowNanos, maxDelayNanos));
+  }
+
+  /** Also starts the scheduled {@code batch} at the next multiple of half the longest delay. */
+  public void expediteBatch(Executor executor, Runnable batch) {
+    long expectedStartCount;
+    synchronized (this) {
+      if (delayedBatches.isEmpty()) {
+        return;
+      }
+      expeditedBatches.add(() -> executor.execute(batch));
+      if (expeditedBatches.size() > 1) {
+        return;
+      }
+      expectedStartCount = startCount;
+    }
+    long delayNanos =
+        getNanosUntilMultiple(scheduler.nanoTime(), maxDelayNanos) - maxDelayNanos / 2;
+    if (delayNanos > 0) {
+      scheduler.scheduleBatchSignal(
+          Duration.ofNanos(delayNanos), () -> startExpedited(expectedStartCount));
+    }
+  }
+
+  private static long getNanosUntilMultiple(long nowNanos, long periodNanos) {
+    return periodNanos - Math.floorMod(nowNanos, periodNanos);
+  }
+
+  private void startExpedited(long expectedStartCount) {
+    List<Runnable> batches;
+    synchronized (this) {
+      if (startCount != expectedStartCount) {
+        return;
+      }
+      batches = expeditedBatches;
+      expeditedBatches = new ArrayList<>();
+    }
+    batches.forEach(Runnable::run);
   }
 
   private void startWhenDue(long expectedStartCount, long deadlineNanos) {
@@ -104,6 +141,7 @@ public final class Pacer {
   private List<Runnable> takeBatches() {
     List<Runnable> batches = delayedBatches;
     delayedBatches = new ArrayList<>();
+    expeditedBatches.clear();
     startCount++;
     newCallerCount = 0;
     activeCallerCountAtLastStart = activeCallerCount;

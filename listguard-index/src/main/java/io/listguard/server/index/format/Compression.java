@@ -1,10 +1,10 @@
 package io.listguard.server.index.format;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.listguard.server.storage.ZstdFrames;
 
 /**
  * Stores a message about many sibling files as one zstd frame, which is part of the disk format.
@@ -16,7 +16,7 @@ public final class Compression {
   private Compression() {}
 
   public static ByteString compressMessage(MessageLite message) {
-    return UnsafeByteOperations.unsafeWrap(Zstd.compress(message.toByteArray(), LEVEL));
+    return UnsafeByteOperations.unsafeWrap(ZstdFrames.compressBytes(message.toByteArray(), LEVEL));
   }
 
   /** Parses a result of {@link #compressMessage}. An empty frame gives the default instance. */
@@ -24,9 +24,7 @@ public final class Compression {
     if (frame.isEmpty()) {
       return Rows.parse(parser, frame);
     }
-    byte[] compressed = frame.toByteArray();
-    byte[] content =
-        Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
+    byte[] content = ZstdFrames.decompressFrame(frame.toByteArray());
     return Rows.parse(parser, UnsafeByteOperations.unsafeWrap(content));
   }
 }

@@ -87,6 +87,12 @@ final class AdmissionQueue {
     }
   }
 
+  /** Returns whether background work waits for more than its share of the next batch. */
+  boolean hasBackgroundBacklog() {
+    return background.weight > MAX_BACKGROUND_BATCH_WEIGHT
+        || priority.weight > MAX_BACKGROUND_BATCH_WEIGHT;
+  }
+
   boolean isEmpty() {
     return priority.commands.isEmpty() && background.commands.isEmpty() && rotation.isEmpty();
   }

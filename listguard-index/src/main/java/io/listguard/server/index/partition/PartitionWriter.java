@@ -1,5 +1,6 @@
 package io.listguard.server.index.partition;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -67,6 +68,16 @@ final class PartitionWriter {
     volatile long timestamp;
   }
 
+  /** How long a command lets its batch wait for others (journal/1111-cost-of-a-log-entry.md). */
+  private enum Urgency {
+    /** File operations and background work. */
+    PACED,
+    /** Other direct writes, such as a mkdir, and a backlog of background work. */
+    EXPEDITED,
+    /** The steps of a foreground two-phase commit, and a release for which a reader waits. */
+    IMMEDIATE
+  }
+
   private record ChunkId(TransactionId transactionId, int index) {}
 
   private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
@@ -93,10 +104,8 @@ final class PartitionWriter {
   private boolean running;
   private boolean scheduled;
 
-  /**
-   * Whether a step of a foreground two-phase commit is queued, which holds locks while it waits.
-   */
-  private boolean bypassesPacing;
+  /** The highest among the queued commands. */
+  private Urgency urgency = Urgency.PACED;
 
   private volatile @Nullable BatchInFlight batchInFlight;
   private volatile long horizon;
@@ -152,6 +161,7 @@ final class PartitionWriter {
         PartitionCommand.Kind.WRITE,
         update,
         background,
+        planner.isFileOperation() ? Urgency.PACED : Urgency.EXPEDITED,
         batch -> {
           DirectWrite write = planner.planWrite(batch);
           reservations.checkUnreserved(write.getUpdate());
@@ -233,6 +243,8 @@ final class PartitionWriter {
       pendingReleases.put(chunkId, release);
       Periodic.ignoreResult(
           release.handle((response, failure) -> pendingReleases.remove(chunkId) != null));
+    } else if (!background && !queue.isEmpty()) {
+      requestBatch(Urgency.IMMEDIATE, executor);
     }
     return release;
   }
@@ -278,10 +290,19 @@ final class PartitionWriter {
     return DONE;
   }
 
+  private CompletableFuture<PeerResponse> submit(
+      PartitionCommand.Kind kind,
+      Update update,
+      boolean background,
+      Consumer<PartitionBatch> action) {
+    return submit(kind, update, background, Urgency.IMMEDIATE, action);
+  }
+
   private synchronized CompletableFuture<PeerResponse> submit(
       PartitionCommand.Kind kind,
       Update update,
       boolean background,
+      Urgency foregroundUrgency,
       Consumer<PartitionBatch> action) {
     var command = new PartitionCommand(kind, update, action, Waiter.createForCaller(scheduler));
     queue.add(command, background);
@@ -292,26 +313,38 @@ final class PartitionWriter {
           response -> pacer.recordCompletions(1),
           failure -> pacer.recordCompletions(1));
     }
-    boolean startsBypass = !bypassesPacing && !background && kind != PartitionCommand.Kind.WRITE;
-    bypassesPacing |= startsBypass;
-    if (!running && (!scheduled || startsBypass)) {
-      boolean runsInline =
-          !scheduled
-              && !background
-              && !pacer.isBusy()
-              && PartitionRequests.getWeight(update) <= MAX_SINGLE_REQUEST_WEIGHT;
-      scheduleBatch(
-          runsInline ? scheduler.getSingleRequestExecutor(leadership.getGroupId()) : executor);
-    }
+    boolean runsInline =
+        !running
+            && !scheduled
+            && !background
+            && !pacer.isBusy()
+            && PartitionRequests.getWeight(update) <= MAX_SINGLE_REQUEST_WEIGHT;
+    requestBatch(
+        background ? Urgency.PACED : foregroundUrgency,
+        runsInline ? scheduler.getSingleRequestExecutor(leadership.getGroupId()) : executor);
     return command.waiter().result();
   }
 
-  private synchronized void scheduleBatch(Executor batchExecutor) {
+  private synchronized void requestBatch(Urgency requested, Executor batchExecutor) {
+    Urgency previous = urgency;
+    urgency =
+        Comparators.max(
+            Comparators.max(previous, requested),
+            queue.hasBackgroundBacklog() ? Urgency.EXPEDITED : Urgency.PACED);
+    if (running || (scheduled && urgency == previous)) {
+      return;
+    }
+    boolean wasScheduled = scheduled;
     scheduled = true;
-    if (bypassesPacing) {
+    if (urgency == Urgency.IMMEDIATE) {
       batchExecutor.execute(this::startNextBatch);
-    } else {
+      return;
+    }
+    if (!wasScheduled) {
       pacer.scheduleBatch(batchExecutor, this::startNextBatch);
+    }
+    if (urgency == Urgency.EXPEDITED) {
+      pacer.expediteBatch(executor, this::startNextBatch);
     }
   }
 
@@ -323,8 +356,8 @@ final class PartitionWriter {
         return;
       }
       running = true;
-      bypassesPacing = false;
       commands = queue.takeBatch();
+      urgency = queue.isEmpty() ? Urgency.PACED : Urgency.EXPEDITED;
     }
 
     var batch = new BatchInFlight();
@@ -440,7 +473,7 @@ final class PartitionWriter {
     synchronized (this) {
       running = false;
       if (!queue.isEmpty()) {
-        scheduleBatch(executor);
+        requestBatch(Urgency.PACED, executor);
       }
     }
   }

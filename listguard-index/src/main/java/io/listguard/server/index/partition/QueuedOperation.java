@@ -61,6 +61,11 @@ final class QueuedOperation implements WritePlanner {
   }
 
   @Override
+  public boolean isFileOperation() {
+    return true;
+  }
+
+  @Override
   public void finishWrite(PartitionBatch batch) {
     if (!mergeableRows.isEmpty()) {
       batch.addMergeableRows(planner, mergeableRows);

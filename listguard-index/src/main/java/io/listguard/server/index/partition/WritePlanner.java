@@ -7,6 +7,11 @@ interface WritePlanner {
   /** Changes nothing in {@code batch}. */
   DirectWrite planWrite(PartitionBatch batch);
 
+  /** Returns whether this is the create or delete of one file, of which a job sends thousands. */
+  default boolean isFileOperation() {
+    return false;
+  }
+
   /** Is called once {@code batch} has accepted the planned write. */
   default void finishWrite(PartitionBatch batch) {}
 }

@@ -47,6 +47,19 @@ class PacerTest {
   }
 
   @Test
+  void startsOnlyTheExpeditedBatchAtHalfOfMaxDelay() {
+    scheduleBatch(23);
+    pacer.expediteBatch(Runnable::run, () -> startMillis.add(scheduler.nanoTime() / 1_000_000));
+    for (int i = 0; i < 9; i++) {
+      scheduler.runFor(Duration.ofMillis(1));
+      pacer.recordArrival();
+    }
+    scheduler.runFor(Duration.ofMillis(20));
+
+    assertThat(startMillis).containsExactly(5L, 10L);
+  }
+
+  @Test
   void startsFullBatchesAtOnce() {
     scheduleBatch(FULL_CALLER_COUNT - 1);
     pacer.recordArrival();
