@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
+import io.listguard.common.LastResultCache;
 import io.listguard.objectstore.ObjectStore;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -32,6 +33,7 @@ final class RequestSigner {
 
   private final S3Config config;
   private final String authority;
+  private final LastResultCache<String, String> scopes = new LastResultCache<>(this::formatScope);
 
   RequestSigner(S3Config config) {
     this.config = config;
@@ -51,27 +53,27 @@ final class RequestSigner {
         config.addressing() == S3Config.Addressing.PATH
             ? encodePath(request.key)
             : "/" + SignatureV4.PATH_ESCAPER.escape(request.key);
+    String query;
     if (request.deadline == null) {
-      signInHeader(request, key, path, key.signer().formatTime(now));
+      query = signInHeader(request, key, path, key.signer().formatTime(now));
     } else {
       // A bucket policy may limit the age of a signature, so it is dated now.
       long validSeconds =
           Longs.constrainToRange(
               request.deadline.getEpochSecond() - now.getEpochSecond(), 1, VALIDITY.toSeconds());
-      signInQuery(
-          request,
-          key,
-          path,
-          key.signer().formatTime(request.deadline.minusSeconds(validSeconds)),
-          validSeconds);
+      query =
+          signInQuery(
+              request,
+              key,
+              path,
+              key.signer().formatTime(request.deadline.minusSeconds(validSeconds)),
+              validSeconds);
     }
     var encoded =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
             request.method,
-            request.parameters.isEmpty()
-                ? path
-                : path + "?" + SignatureV4.encodeQuery(request.parameters),
+            query.isEmpty() ? path : path + "?" + query,
             Unpooled.wrappedBuffer(request.body));
     request.headers.forEach(encoded.headers()::set);
     if (request.isMutation()) {
@@ -80,38 +82,61 @@ final class RequestSigner {
     return encoded;
   }
 
-  private void signInHeader(S3Request request, Key key, String path, String time) {
+  /** Returns the encoded query. */
+  private String signInHeader(S3Request request, Key key, String path, String time) {
     String payloadHash = Hashing.sha256().hashBytes(request.body.duplicate()).toString();
     request
         .addHeader("x-amz-content-sha256", payloadHash)
         .addHeader("x-amz-date", time)
         .addHeader("x-amz-security-token", Strings.emptyToNull(key.credentials().sessionToken()));
+    String query = SignatureV4.encodeQuery(request.parameters);
+    String headerNames = joinHeaderNames(request);
     request.addHeader(
         "authorization",
         (SignatureV4.ALGORITHM
                 + " Credential="
                 + key.credentials().accessKey()
                 + "/"
-                + getScope(time))
-            + (", SignedHeaders=" + joinHeaderNames(request))
-            + (", Signature=" + computeSignature(request, key, path, payloadHash, time)));
+                + scopes.get(time))
+            + (", SignedHeaders=" + headerNames)
+            + (", Signature="
+                + computeSignature(
+                    key,
+                    time,
+                    SignatureV4.hashRequest(
+                        request.method.name(),
+                        path,
+                        query,
+                        request.headers,
+                        headerNames,
+                        payloadHash))));
+    return query;
   }
 
-  private void signInQuery(
+  /** Returns the encoded query, with the signature. */
+  private String signInQuery(
       S3Request request, Key key, String path, String time, long validSeconds) {
     if (request.body.hasRemaining()) {
       request.addHeader("content-md5", computeContentMd5(request.body));
     }
+    String headerNames = joinHeaderNames(request);
     request
         .addParameter("X-Amz-Algorithm", SignatureV4.ALGORITHM)
-        .addParameter("X-Amz-Credential", key.credentials().accessKey() + "/" + getScope(time))
+        .addParameter("X-Amz-Credential", key.credentials().accessKey() + "/" + scopes.get(time))
         .addParameter("X-Amz-Date", time)
         .addParameter("X-Amz-Expires", validSeconds)
         .addParameter("X-Amz-Security-Token", Strings.emptyToNull(key.credentials().sessionToken()))
-        .addParameter("X-Amz-SignedHeaders", joinHeaderNames(request));
-    request.addParameter(
-        "X-Amz-Signature",
-        computeSignature(request, key, path, SignatureV4.UNSIGNED_PAYLOAD, time));
+        .addParameter("X-Amz-SignedHeaders", headerNames);
+    String query = SignatureV4.encodeQuery(request.parameters);
+    String requestHash =
+        SignatureV4.hashRequest(
+            request.method.name(),
+            path,
+            query,
+            request.headers,
+            headerNames,
+            SignatureV4.UNSIGNED_PAYLOAD);
+    return query + "&X-Amz-Signature=" + computeSignature(key, time, requestHash);
   }
 
   @SuppressWarnings("deprecation") // S3 prescribes MD5.
@@ -119,19 +144,16 @@ final class RequestSigner {
     return BaseEncoding.base64().encode(Hashing.md5().hashBytes(body.duplicate()).asBytes());
   }
 
-  private String computeSignature(
-      S3Request request, Key key, String path, String payloadHash, String time) {
-    String requestHash =
-        SignatureV4.hashRequest(
-            request.method.name(), path, request.parameters, request.headers, payloadHash);
-    return key.signer().computeSignature(SignatureV4.ALGORITHM, time, getScope(time), requestHash);
+  private String computeSignature(Key key, String time, String requestHash) {
+    return key.signer()
+        .computeSignature(SignatureV4.ALGORITHM, time, scopes.get(time), requestHash);
   }
 
   private static String joinHeaderNames(S3Request request) {
     return String.join(";", request.headers.keySet());
   }
 
-  private String getScope(String time) {
+  private String formatScope(String time) {
     return time.substring(0, time.indexOf('T')) + "/" + config.region() + "/s3/aws4_request";
   }
 }

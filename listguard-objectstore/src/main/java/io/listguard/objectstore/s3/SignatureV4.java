@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 
 /** The computations of AWS Signature Version 4 that signing and verifying share. */
 public final class SignatureV4 {
@@ -24,6 +23,9 @@ public final class SignatureV4 {
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   private static final Escaper QUERY_ESCAPER = new PercentEscaper("-._~", false);
+
+  private static final int QUERY_CAPACITY = 320;
+  private static final int HEADERS_CAPACITY = 512;
 
   private final LastResultCache<String, HashFunction> signingKeys;
   private final LastResultCache<Long, String> formattedTimes =
@@ -46,9 +48,14 @@ public final class SignatureV4 {
   }
 
   public static String encodeQuery(SortedMap<String, String> parameters) {
-    var query = new StringJoiner("&");
+    var query = new StringBuilder(parameters.isEmpty() ? 0 : QUERY_CAPACITY);
     parameters.forEach(
-        (name, value) -> query.add(QUERY_ESCAPER.escape(name) + "=" + QUERY_ESCAPER.escape(value)));
+        (name, value) ->
+            query
+                .append(query.isEmpty() ? "" : "&")
+                .append(QUERY_ESCAPER.escape(name))
+                .append('=')
+                .append(QUERY_ESCAPER.escape(value)));
     return query.toString();
   }
 
@@ -62,9 +69,27 @@ public final class SignatureV4 {
       SortedMap<String, String> parameters,
       SortedMap<String, String> headers,
       String payloadHash) {
-    var canonical = new StringBuilder(512);
+    return hashRequest(
+        method,
+        encodedPath,
+        encodeQuery(parameters),
+        headers,
+        String.join(";", headers.keySet()),
+        payloadHash);
+  }
+
+  /** {@code headerNames} are those of {@code headers}, separated by semicolons. */
+  static String hashRequest(
+      String method,
+      String encodedPath,
+      String encodedQuery,
+      SortedMap<String, String> headers,
+      String headerNames,
+      String payloadHash) {
+    var canonical =
+        new StringBuilder(encodedPath.length() + encodedQuery.length() + HEADERS_CAPACITY);
     canonical.append(method).append('\n').append(encodedPath).append('\n');
-    canonical.append(encodeQuery(parameters)).append('\n');
+    canonical.append(encodedQuery).append('\n');
     headers.forEach(
         (name, value) ->
             canonical
@@ -75,11 +100,7 @@ public final class SignatureV4 {
                         ? value
                         : CharMatcher.is(' ').trimAndCollapseFrom(value, ' '))
                 .append('\n'));
-    canonical
-        .append('\n')
-        .append(String.join(";", headers.keySet()))
-        .append('\n')
-        .append(payloadHash);
+    canonical.append('\n').append(headerNames).append('\n').append(payloadHash);
     return Hashing.sha256().hashString(canonical.toString(), ISO_8859_1).toString();
   }
 

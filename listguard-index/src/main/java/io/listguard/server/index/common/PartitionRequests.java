@@ -1,5 +1,6 @@
 package io.listguard.server.index.common;
 
+import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowUpdate;
@@ -11,6 +12,8 @@ import io.listguard.server.index.proto.Update;
 public final class PartitionRequests {
   /** The weight at which a batch of a partition is full. */
   public static final int MAX_BATCH_WEIGHT = 4096;
+
+  private static final int MAX_REFERENCE_CHECK_COUNT = 8;
 
   private PartitionRequests() {}
 
@@ -39,11 +42,26 @@ public final class PartitionRequests {
   public static boolean readsManyRows(PartitionRequest request) {
     if (request.hasReadRows()) {
       RowQueries queries = request.getReadRows();
-      return queries.getQueriesCount() != 1 || !queries.getQueries(0).getEndKey().isEmpty();
+      boolean isOnePointRead =
+          queries.getQueriesCount() == 1 && queries.getQueries(0).getEndKey().isEmpty();
+      return !isOnePointRead && !areFewReferenceChecks(queries);
     }
     return request.hasReadDirectories()
         || request.hasReadShards()
         || readsManyRows(request.getReadShard());
+  }
+
+  /** The reconciler sends such a check to every partition, and each query is one seek. */
+  private static boolean areFewReferenceChecks(RowQueries queries) {
+    return queries.getQueriesCount() <= MAX_REFERENCE_CHECK_COUNT
+        && queries.getQueriesList().stream()
+            .allMatch(
+                query ->
+                    query.getLimit() == 1
+                        && query.getMinValue().isEmpty()
+                        && !query.getStartKey().isEmpty()
+                        && (Table.OWNED_OBJECT.contains(query.getStartKey())
+                            || Table.PREFIX_LOCK.contains(query.getStartKey())));
   }
 
   public static boolean readsManyRows(ShardQuery query) {

@@ -1,6 +1,7 @@
 package io.listguard.server.index.coordinator;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Lets small concurrent reads of the latest rows share a timestamp, and one request to each
@@ -26,6 +28,7 @@ final class LatestRowReader {
   private static final int UNDELAYED_ROUND_COUNT = 2;
   private static final Duration MAX_DELAY = Duration.ofMillis(5);
   private static final int MAX_QUERIES_PER_REQUEST = 1024;
+  private static final int MAX_SEQUENTIAL_READ_COUNT = 64;
 
   private record Read(
       int partition, List<RowQuery> queries, CompletableFuture<List<List<Row>>> result) {
@@ -101,13 +104,19 @@ final class LatestRowReader {
       }
       request.addRead(read);
     }
-    return Futures.runAll(requests, request -> sendRequest(request, timestamp));
+    // The replies of a node's partitions arrive together, and then wake only one thread.
+    Executor executor =
+        reads.size() <= MAX_SEQUENTIAL_READ_COUNT
+            ? MoreExecutors.newSequentialExecutor(scheduler)
+            : scheduler;
+    return Futures.runAll(requests, request -> sendRequest(request, timestamp, executor));
   }
 
-  private CompletableFuture<Void> sendRequest(Request request, CompletableFuture<Long> timestamp) {
+  private CompletableFuture<Void> sendRequest(
+      Request request, CompletableFuture<Long> timestamp, Executor executor) {
     return timestamp
         .thenCompose(taken -> index.readRows(request.partition, request.queries, taken))
-        .thenAcceptAsync(request::completeReads, scheduler)
+        .thenAcceptAsync(request::completeReads, executor)
         .exceptionally(
             failure -> {
               Lists.transform(request.reads, Read::result)

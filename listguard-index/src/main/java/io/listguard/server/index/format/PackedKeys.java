@@ -20,8 +20,11 @@ public final class PackedKeys {
   public static final List<Table> TABLES = List.of(Table.OWNED_OBJECT, Table.RETAINED_TOMBSTONE);
 
   /** A staging key's row is read and written alone, by the call that creates its file. */
-  private static final ByteString STAGING_PREFIX =
-      Table.OWNED_OBJECT.newKey().add(NamespacePath.RESERVED_NAME + "/").build();
+  private static final KeyBuilder STAGING_KEYS =
+      Table.OWNED_OBJECT.newKey().add(NamespacePath.RESERVED_NAME + "/");
+
+  public static final ByteString STAGING_PREFIX = STAGING_KEYS.build();
+  public static final ByteString STAGING_END = STAGING_KEYS.buildPrefixEnd();
 
   private static final byte BLOCK_SUFFIX = (byte) 0xfe;
   private static final byte PATCH_SUFFIX = (byte) 0xff;
@@ -30,7 +33,11 @@ public final class PackedKeys {
 
   /** Returns whether {@code key}, which may be a bound of a range, is in a group. */
   public static boolean isPacked(ByteString key) {
-    return isInPackedTable(key) && !key.startsWith(STAGING_PREFIX) && getGroupLength(key) > 0;
+    return isInPackedTable(key) && !isStagingOwnership(key) && getGroupLength(key) > 0;
+  }
+
+  public static boolean isStagingOwnership(ByteString key) {
+    return key.startsWith(STAGING_PREFIX);
   }
 
   private static boolean isInPackedTable(ByteString key) {

@@ -36,6 +36,7 @@ import io.listguard.server.index.slots.ShardWriter;
 import io.listguard.server.index.slots.SlotStore;
 import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,8 +75,14 @@ final class PartitionBatch {
 
   /** {@code timestamp} is the timestamp of the batch's direct writes. */
   PartitionBatch(SlotStore store, LockTable locks, long horizon, long timestamp) {
+    this(store, store.getRows(), locks, horizon, timestamp);
+  }
+
+  /** {@code appliedRows} are those of {@code store}. */
+  PartitionBatch(
+      SlotStore store, RowReader appliedRows, LockTable locks, long horizon, long timestamp) {
     this.store = store;
-    this.rows = new BufferedRows(store.getRows());
+    this.rows = new BufferedRows(appliedRows);
     this.locks = locks;
     this.horizon = horizon;
     this.timestamp = timestamp;

@@ -96,6 +96,7 @@ final class PartitionWriter {
   private final Executor executor;
   private final ResultBlocks results;
   private final HeaderCache rows;
+  private final StagingRowFilter filteredRows;
   private final SlotStore slots;
   private final DeferredPrepares deferredPrepares;
   private final List<Resolve> deferredResolves = new ArrayList<>();
@@ -124,6 +125,7 @@ final class PartitionWriter {
     this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
     this.results = new ResultBlocks(leadership.getRows());
     this.rows = new HeaderCache(results);
+    this.filteredRows = new StagingRowFilter(rows);
     this.slots = new SlotStore(rows, slotConfig);
     this.deferredPrepares = new DeferredPrepares(rows, locks);
     this.leadership = leadership;
@@ -401,7 +403,8 @@ final class PartitionWriter {
     Futures.addCallback(
         Futures.call(
             () -> {
-              var evaluation = new PartitionBatch(slots, locks, horizon, batch.timestamp);
+              var evaluation =
+                  new PartitionBatch(slots, filteredRows, locks, horizon, batch.timestamp);
               for (int i = 0; i < commands.size(); i++) {
                 try {
                   commands.get(i).action().accept(evaluation);
@@ -422,6 +425,7 @@ final class PartitionWriter {
               results.evictExpired(horizon);
               RowBatch writes = evaluation.finish();
               deferredPrepares.drainTo(writes);
+              filteredRows.addRows(writes);
               return writes.getWrites().isEmpty()
                   ? DONE
                   : rows.appendBatch(results.packResults(writes), leadership::append)

@@ -2,19 +2,22 @@ package io.listguard.server.index.partition;
 
 import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.PackedKeys;
+import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of a partition's ownership rows of staging keys. Each create requires that its key
- * has no such row, and few keys have one. Only the batch in flight may use it.
+ * The rows of a partition's leader, with a Bloom filter of the ownership rows of staging keys. Each
+ * create requires that its key has no such row, and few keys have one. Only the batch in flight may
+ * use it.
  *
  * <p>Invariant: while it is loaded, it has every such row that is applied or appended.
  */
-final class StagingRowFilter {
+final class StagingRowFilter implements RowReader {
   private static final int BIT_COUNT = 1 << 19;
 
   /** A partition with more rows has clients without slot-owned keys, and gets no filter. */
@@ -34,8 +37,17 @@ final class StagingRowFilter {
     this.rows = rows;
   }
 
-  /** Returns false only if the applied rows lack {@code key}. */
-  boolean mayHaveRow(ByteString key) {
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    return mayHaveRow(key) ? rows.get(key) : null;
+  }
+
+  @Override
+  public void scan(ByteString startKey, ByteString endKey, Predicate<Row> visitor) {
+    rows.scan(startKey, endKey, visitor);
+  }
+
+  private boolean mayHaveRow(ByteString key) {
     if (!PackedKeys.isStagingOwnership(key)) {
       return true;
     }

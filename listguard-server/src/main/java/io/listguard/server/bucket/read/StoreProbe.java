@@ -17,6 +17,7 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.namespace.SparseListing;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,25 +130,34 @@ public record StoreProbe(
 
   /** Looks for {@code targets}: keys and common prefixes in the listing of {@code prefix}. */
   public CompletableFuture<Observation> observeKeys(String prefix, Collection<String> targets) {
-    var observation = new Observation(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+    var observation =
+        new Observation(new ConcurrentHashMap<>(targets.size()), ConcurrentHashMap.newKeySet());
+    Set<String> targetSet = new HashSet<>(targets);
     return new SparseListing(
             this::listPage,
             coveredCount ->
                 coveredCount <= MAX_SPARSE_TARGETS_PER_PAGE
                     ? MAX_SEQUENTIAL_TARGETS
                     : Integer.MAX_VALUE,
-            (page, remaining) -> {
-              page.objects().stream()
-                  .filter(object -> remaining.contains(object.key()))
-                  .forEach(object -> observation.objects().put(object.key(), object));
-              page.commonPrefixes().stream()
-                  .filter(remaining::contains)
-                  .forEach(observation.prefixes()::add);
-              page.streamKeys()
-                  .filter(key -> !remaining.contains(key))
-                  .forEach(sightings::addSibling);
-            })
+            (page, remaining) -> recordPage(page, targetSet, observation))
         .visitTargets(prefix, targets)
         .thenApply(unused -> observation);
+  }
+
+  private void recordPage(ListPage page, Set<String> targets, Observation observation) {
+    for (ObjectSummary object : page.objects()) {
+      if (targets.contains(object.key())) {
+        observation.objects().put(object.key(), object);
+      } else {
+        sightings.addSibling(object.key());
+      }
+    }
+    for (String prefix : page.commonPrefixes()) {
+      if (targets.contains(prefix)) {
+        observation.prefixes().add(prefix);
+      } else {
+        sightings.addSibling(prefix);
+      }
+    }
   }
 }

@@ -23,8 +23,9 @@ public record StagingKeys(long incarnation) {
   private static final Pattern FORMAT =
       Pattern.compile("[^-]++-[^-]++-[0-9a-f]{1,15}+-" + StagingKeySuffix.PATTERN);
 
+  private static final String UNLEASED_INFIX = "-" + NO_LEASE + "-";
   private static final Pattern UNLEASED_FORMAT =
-      Pattern.compile(".{1,64}-" + NO_LEASE + "-" + StagingKeySuffix.PATTERN);
+      Pattern.compile(".{1,64}" + UNLEASED_INFIX + StagingKeySuffix.PATTERN);
 
   public static boolean isStagingKey(String key) {
     return key.startsWith(PREFIX);
@@ -57,7 +58,9 @@ public record StagingKeys(long incarnation) {
 
   /** Returns the hash of the origin in an unleased key of any cluster. */
   static Optional<Long> parseUnleasedKey(String key) {
-    return isStagingKey(key) && UNLEASED_FORMAT.matcher(key).matches()
+    return isStagingKey(key)
+            && key.contains(UNLEASED_INFIX)
+            && UNLEASED_FORMAT.matcher(key).matches()
         ? Optional.of(StagingKeySuffix.parseRandomPart(key))
         : Optional.empty();
   }

@@ -26,7 +26,9 @@ public record ClaimAttempt(
 
   /** Returns {@code file} as a source of which any version with its ETag may be copied. */
   public static FileEntry toSource(FileEntry file) {
-    return file.toBuilder().clearRenameEpochSecond().build();
+    return file.getRenameEpochSecond() == 0
+        ? file
+        : file.toBuilder().clearRenameEpochSecond().build();
   }
 
   ClaimAttempt withFailure(Throwable cause) {
