@@ -35,6 +35,7 @@ public final class JobTable {
   final Scheduler scheduler;
   final LoadController controller;
   final DirectoryUsage directories;
+  final StoreQueue storeQueue;
 
   private final BackgroundGate backgroundGate;
   private final List<RequestLimiter> limitersByType;
@@ -78,6 +79,7 @@ public final class JobTable {
         new BackgroundGate(
             scheduler, controller, new ThreadDelays(scheduler, requestThreads, scanThreads));
     directories = new DirectoryUsage(scheduler, pathFinder);
+    storeQueue = new StoreQueue(scheduler);
     reportNanos = scheduler.nanoTime();
     closedConnection.close();
     // The id of a principal that came through no socket.

@@ -54,11 +54,16 @@ public final class Lane implements Caller {
     meanCostNanos = initialCostNanos;
   }
 
-  /** Returns whether a request may run now. Otherwise it needs {@link #awaitStart}. */
-  public boolean tryStart() {
+  /** Returns whether {@code request} may run now. Otherwise it needs {@link #awaitStart}. */
+  public boolean tryStart(Request request) {
     long nowNanos = table.scheduler.nanoTime();
     table.controller.recordArrival(job, nowNanos);
 
+    if (request.getShedBefore()
+        && queue.shedPolicy.expectsRetries(nowNanos)
+        && !hasSpareCapacity()) {
+      return false;
+    }
     if (queue.getSize() > 0 || isWindowFull() || !limiter.tryAcquire(job.token, nowNanos)) {
       return false;
     }
@@ -130,11 +135,16 @@ public final class Lane implements Caller {
 
   boolean isWindowFull() {
     int running = runningCount.get();
-    if (running < MIN_WINDOW) {
-      return false;
-    }
+    return running >= MIN_WINDOW && running >= getWindow();
+  }
+
+  private boolean hasSpareCapacity() {
+    return runningCount.get() < getWindow() / 2 && limiter.isHalfEmpty();
+  }
+
+  private int getWindow() {
     int window = watchedWindow;
-    return running >= (window == 0 ? getMinWindow() : window);
+    return window == 0 ? getMinWindow() : window;
   }
 
   int getMinWindow() {

@@ -3,37 +3,18 @@ package io.listguard.server.admission;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The waiting requests of one {@link Lane}, in order of arrival. A burst waits until its timeouts,
- * which costs no CPU. A lane that keeps losing requests that way has more than it can ever get, so
- * it sheds: a request is refused after a short wait, with a retry time.
+ * The waiting requests of one {@link Lane}, in order of arrival.
  *
  * <p>All but {@link #getSize} needs the lock of the lane's {@link RequestLimiter}.
  */
 final class LaneQueue {
-  static final Duration SHEDDING_DELAY = Duration.ofMillis(300);
-
-  /** A shorter timeout, such as a hedge's, says nothing about overload. */
-  private static final long MIN_OVERLOAD_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /**
-   * Until the default timeout has passed, the calls that a full queue has refused can still
-   * succeed.
-   */
-  private static final long MIN_OVERFLOW_NANOS = Duration.ofSeconds(10).toNanos();
-
   private static final int OVERFLOW_RETRY_AFTER_MILLIS = 500;
-  private static final long OVERLOAD_END_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final int MAX_STARTS_PER_LOSS = 4;
 
-  /** Clients wait once to twice this long, so with the default timeout they retry only once. */
-  private static final int RETRY_AFTER_MILLIS = 6000;
+  final ShedPolicy shedPolicy = new ShedPolicy();
 
   /** The lane's position in the fair order: the virtual time at which its next request starts. */
   long startTag;
@@ -44,13 +25,6 @@ final class LaneQueue {
   private final Lane lane;
   private final Queue<QueuedRequest> requests = new ArrayDeque<>(0);
   private volatile int size;
-
-  // Since the start of the current overload.
-  private long overloadStartNanos;
-  private long lastLossNanos;
-  private long lossCount;
-  private long startCount;
-  private boolean shedding;
 
   LaneQueue(Lane lane) {
     this.lane = lane;
@@ -63,11 +37,10 @@ final class LaneQueue {
   /** A queue whose delay is above {@code overflowDelayNanos} takes no more requests. */
   void add(QueuedRequest request, long overflowDelayNanos) {
     long nowNanos = request.arrivalNanos();
-    endOverloadIfQuiet(nowNanos);
-    if (shedding && request.request().getShedBefore()) {
-      shedRequest(request, nowNanos);
-    } else if (!shedding && getDelayNanos(nowNanos) > overflowDelayNanos) {
-      recordLoss(nowNanos, MIN_OVERFLOW_NANOS);
+    if (request.request().getShedBefore() && shedPolicy.expectsRetries(nowNanos)) {
+      shedRequest(request);
+    } else if (!shedPolicy.isShedding(nowNanos) && getDelayNanos(nowNanos) > overflowDelayNanos) {
+      shedPolicy.recordOverflow(nowNanos);
       lane.job.usage.refusalCount.incrementAndGet();
       request.refuse(createRefusal(OVERFLOW_RETRY_AFTER_MILLIS));
     } else {
@@ -77,7 +50,7 @@ final class LaneQueue {
   }
 
   QueuedRequest remove() {
-    startCount++;
+    shedPolicy.recordStart();
     size = requests.size() - 1;
     return requests.remove();
   }
@@ -88,7 +61,6 @@ final class LaneQueue {
 
   /** Refuses the requests that have waited too long, or whose callers have left. */
   void refuseLateRequests(long nowNanos) {
-    endOverloadIfQuiet(nowNanos);
     requests.removeIf(request -> refuseIfLate(request, nowNanos));
     size = requests.size();
   }
@@ -96,13 +68,11 @@ final class LaneQueue {
   private boolean refuseIfLate(QueuedRequest request, long nowNanos) {
     long waitNanos = nowNanos - request.arrivalNanos();
     if (waitNanos >= request.timeoutNanos()) {
-      if (waitNanos >= MIN_OVERLOAD_WAIT_NANOS) {
-        recordLoss(nowNanos, MIN_OVERLOAD_NANOS);
-      }
+      shedPolicy.recordTimeout(waitNanos, nowNanos);
       lane.job.usage.refusalCount.incrementAndGet();
       request.refuse(createRefusal(0));
-    } else if (shedding && waitNanos >= SHEDDING_DELAY.toNanos()) {
-      shedRequest(request, nowNanos);
+    } else if (shedPolicy.tryShed(waitNanos, nowNanos)) {
+      shedRequest(request);
     } else if (!request.connection().isAwaited(request.request().getCallId())) {
       request.refuse(createRefusal(0));
     } else {
@@ -111,28 +81,9 @@ final class LaneQueue {
     return true;
   }
 
-  private void recordLoss(long nowNanos, long minOverloadNanos) {
-    if (lossCount++ == 0) {
-      overloadStartNanos = nowNanos;
-      startCount = 0;
-    }
-    lastLossNanos = nowNanos;
-    shedding |=
-        nowNanos - overloadStartNanos >= minOverloadNanos
-            && startCount <= lossCount * MAX_STARTS_PER_LOSS;
-  }
-
-  private void endOverloadIfQuiet(long nowNanos) {
-    if (nowNanos - lastLossNanos > OVERLOAD_END_NANOS) {
-      lossCount = 0;
-      shedding = false;
-    }
-  }
-
-  private void shedRequest(QueuedRequest request, long nowNanos) {
-    lastLossNanos = nowNanos;
+  private void shedRequest(QueuedRequest request) {
     lane.job.usage.refusalCount.incrementAndGet();
-    request.refuse(createRefusal(RETRY_AFTER_MILLIS));
+    request.refuse(createRefusal(ShedPolicy.RETRY_AFTER_MILLIS));
   }
 
   private RequestException createRefusal(int retryAfterMillis) {

@@ -1,18 +1,15 @@
 package io.listguard.server.admission;
 
 import io.listguard.common.Scheduler;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Limits the requests of one type, over all jobs. It runs as many at once as the node completed in
- * the last half second, so by Little's law each takes about that long at most, which is below the
+ * Limits the requests of one type, over all jobs. Its {@link ThroughputLimit} keeps each below the
  * timeouts of locks and peer calls (journal/014-cpu-starvation.md). Waiting lanes take turns by
  * start-time fair queueing: tokens get equal cost, and so do the jobs of one token.
  *
@@ -20,13 +17,11 @@ import java.util.concurrent.atomic.LongAdder;
  * for as long as the node's threads start new tasks promptly.
  */
 final class RequestLimiter {
-  static final int MIN_LIMIT = 64;
   private static final int MAX_EXTRA_COUNT = 4096;
-  private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Scheduler scheduler;
   private final AtomicInteger runningCount = new AtomicInteger();
-  private final LongAdder completedCount = new LongAdder();
+  private final ThroughputLimit limit;
 
   // Guarded by this.
   private final Set<Lane> backloggedLanes = new LinkedHashSet<>();
@@ -36,17 +31,14 @@ final class RequestLimiter {
       new PriorityQueue<>(Comparator.comparingLong(lane -> lane.queue.startTag));
 
   private long virtualTime;
-  private int previousCompletedCount;
   private int extraCount;
 
   // Written under the lock.
-  private volatile long windowStartNanos;
-  private volatile int limit = MIN_LIMIT;
   private volatile boolean hasReadyLanes;
 
   RequestLimiter(Scheduler scheduler) {
     this.scheduler = scheduler;
-    windowStartNanos = scheduler.nanoTime();
+    limit = new ThroughputLimit(scheduler.nanoTime());
   }
 
   /** Concurrent callers may each exceed the limit by one. */
@@ -54,8 +46,8 @@ final class RequestLimiter {
     if (hasReadyLanes) {
       return false;
     }
-    if ((runningCount.get() >= limit || nowNanos - windowStartNanos >= TARGET_LATENCY_NANOS)
-        && runningCount.get() >= updateLimit(nowNanos)) {
+    if ((runningCount.get() >= limit.getLimit() || limit.isOutdated(nowNanos))
+        && runningCount.get() >= limit.updateLimit(nowNanos)) {
       return false;
     }
     if (token.isLimited() && !token.tryAcquire(nowNanos)) {
@@ -68,7 +60,7 @@ final class RequestLimiter {
   /** A start that this misses in a race happens at the next {@link #serveBacklog}. */
   void release(Lane lane) {
     runningCount.decrementAndGet();
-    completedCount.increment();
+    limit.recordCompletion();
     if (hasReadyLanes || lane.queue.getSize() > 0) {
       serveLane(lane);
     }
@@ -129,7 +121,7 @@ final class RequestLimiter {
 
   private void startRequests(int countAboveLimit) {
     long nowNanos = scheduler.nanoTime();
-    int freeCount = Math.max(0, updateLimit(nowNanos) - runningCount.get()) + countAboveLimit;
+    int freeCount = Math.max(0, limit.updateLimit(nowNanos) - runningCount.get()) + countAboveLimit;
     while (freeCount > 0 && !readyLanes.isEmpty()) {
       Lane lane = readyLanes.remove();
       LaneQueue queue = lane.queue;
@@ -149,14 +141,7 @@ final class RequestLimiter {
     hasReadyLanes = !readyLanes.isEmpty();
   }
 
-  private synchronized int updateLimit(long nowNanos) {
-    long windowCount = (nowNanos - windowStartNanos) / TARGET_LATENCY_NANOS;
-    if (windowCount > 0) {
-      previousCompletedCount = windowCount == 1 ? completedCount.intValue() : 0;
-      completedCount.reset();
-      windowStartNanos += windowCount * TARGET_LATENCY_NANOS;
-    }
-    limit = Math.max(MIN_LIMIT, Math.max(completedCount.intValue(), previousCompletedCount));
-    return limit;
+  boolean isHalfEmpty() {
+    return !hasReadyLanes && runningCount.get() < limit.getLimit() / 2;
   }
 }

@@ -3,7 +3,9 @@ package io.listguard.server.admission;
 import io.listguard.protocol.wire.Request;
 import io.listguard.server.index.common.Caller;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** The caller of one running listing. */
 final class ScanCaller implements Caller {
@@ -17,10 +19,13 @@ final class ScanCaller implements Caller {
 
   private final AtomicInteger hedgeStoreKeyCount = new AtomicInteger();
   private final JobTable table;
-  private final Lane lane;
+  final Lane lane;
   private final long connectionId;
-  private final Request request;
-  private final long startNanos;
+  final Request request;
+  final long startNanos;
+
+  /** Whether the {@link StoreQueue} has started a request of this listing. */
+  volatile boolean hasUsedStore;
 
   ScanCaller(JobTable table, Lane lane, long connectionId, Request request) {
     this.table = table;
@@ -35,6 +40,11 @@ final class ScanCaller implements Caller {
     return table.scheduler.nanoTime() - startNanos < RequestTimeouts.getClientTimeoutNanos(request)
         && hedgeStoreKeyCount.get() <= MAX_HEDGE_STORE_KEY_COUNT
         && table.getConnection(connectionId).isAwaited(request.getCallId());
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runStoreRequest(Supplier<CompletableFuture<T>> storeRequest) {
+    return table.storeQueue.runRequest(this, storeRequest);
   }
 
   @Override

@@ -397,7 +397,8 @@ final class MergedReader {
     }
 
     private CompletableFuture<ListPage> listPage(StoreView store, ListRequest request) {
-      return Futures.call(
+      return caller
+          .runStoreRequest(
               () -> {
                 caller.checkActive();
                 return recursive ? store.listTreePage(request) : store.listPage(request);

@@ -331,8 +331,12 @@ public final class StoreView {
     long since = index.getLatestTimestamp();
     return new FlatScanner(
         request -> {
-          caller.checkActive();
-          return convertFailure(store.listObjects(request))
+          return caller
+              .runStoreRequest(
+                  () -> {
+                    caller.checkActive();
+                    return convertFailure(store.listObjects(request));
+                  })
               .thenApplyAsync(
                   page -> {
                     caller.chargeStoreRequest(page.getKeyCount());

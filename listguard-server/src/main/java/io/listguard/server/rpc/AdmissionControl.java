@@ -25,7 +25,7 @@ public record AdmissionControl(Scheduler scheduler, JobTable jobs, RequestHandle
     }
     long arrivalNanos = scheduler.nanoTime();
     Lane lane = jobs.findLane(principal, request);
-    return lane.tryStart()
+    return lane.tryStart(request)
         ? runRequest(lane, principal, message, arrivalNanos)
         : lane.awaitStart(principal, request)
             .thenCompose(

@@ -49,7 +49,7 @@ final class AdmissionFixture {
       Principal principal, Request request, Supplier<CompletableFuture<T>> action) {
     long arrivalNanos = scheduler.nanoTime();
     Lane lane = jobs.findLane(principal, request);
-    return (lane.tryStart()
+    return (lane.tryStart(request)
             ? CompletableFuture.completedFuture(request)
             : lane.awaitStart(principal, request))
         .thenCompose(

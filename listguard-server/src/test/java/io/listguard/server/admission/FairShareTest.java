@@ -414,7 +414,7 @@ class FairShareTest {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < 10_000; i++) {
         Lane lane = fixture.jobs.findLane(principal, request);
-        if (lane.tryStart()) {
+        if (lane.tryStart(request)) {
           lane.finish(request, null, 0);
         }
       }

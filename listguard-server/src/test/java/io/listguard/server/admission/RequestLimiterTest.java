@@ -40,7 +40,7 @@ class RequestLimiterTest {
     queueTimes.clear();
     scheduler.runFor(Duration.ofSeconds(2));
     startRequests(requestCount, this::runTenTasks);
-    assertThat(queueTimes).as("no permit is lost or gained").hasSize(RequestLimiter.MIN_LIMIT);
+    assertThat(queueTimes).as("no permit is lost or gained").hasSize(ThroughputLimit.MIN_LIMIT);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.listguard.server.index.common;
 
+import io.listguard.common.Futures;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Whoever waits for a scan. A scan calls {@link #checkActive} before each batch or store request,
@@ -40,6 +43,11 @@ public interface Caller {
       throw new RequestException(
           ErrorCode.OVERLOADED, "The read did not end before its timeout; retry later");
     }
+  }
+
+  /** Sends a LIST once the store has capacity for it, or fails with {@code OVERLOADED}. */
+  default <T> CompletableFuture<T> runStoreRequest(Supplier<CompletableFuture<T>> request) {
+    return Futures.call(request);
   }
 
   /** Charges one read of {@code rowCount} rows of the index. */

@@ -2,6 +2,8 @@ package io.listguard.server.index.common;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The callers of a shared read. It is active while any of them is, and the oldest of those pays.
@@ -32,6 +34,11 @@ public final class SharedCaller implements Caller {
   @Override
   public boolean isActive() {
     return findPayer().isActive();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runStoreRequest(Supplier<CompletableFuture<T>> request) {
+    return findPayer().runStoreRequest(request);
   }
 
   @Override
