@@ -223,7 +223,10 @@ public final class IndexServices implements AutoCloseable {
                           request.getMutation(),
                           principal.getTokenId(),
                           request.hasS3Client(),
-                          AdmissionControl.getWaitTimeout(request))),
+                          AdmissionControl.getWaitTimeout(request),
+                          request.getMutation().hasBatch()
+                              ? callerFactory.apply(principal, request)
+                              : Caller.NONE)),
               Response.Builder::setMutation);
       case LIST ->
           listings

@@ -193,10 +193,12 @@ public final class JobTable {
         });
   }
 
-  /** Returns the caller of a request that has started. Only that of a listing can leave. */
+  /**
+   * Returns the caller of a request that has started. Only that of a listing or batch can leave.
+   */
   public Caller openCaller(Principal principal, Request request) {
     Lane lane = findLane(principal, request);
-    return request.hasList()
+    return request.hasList() || request.getMutation().hasBatch()
         ? new ScanCaller(this, lane, principal.getConnectionId(), request)
         : lane;
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/** The caller of one running listing. */
+/** The caller of one running listing or batch. */
 final class ScanCaller implements Caller {
   /** A hedge repeats another node's work, so it gets only the permits that nobody else needs. */
   private static final long HEDGE_RANK_PENALTY_NANOS = Duration.ofHours(1).toNanos();

@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.DirectoryHandle;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.server.index.common.Caller;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
@@ -106,6 +107,7 @@ final class MutationInputs {
   /** Set for a mutation that is large enough to share LIST requests. */
   private @Nullable ConcurrencyLimiter listLimiter;
 
+  private Caller caller = Caller.NONE;
   private boolean hasManyOperands;
 
   /** {@code emptyRemovalKind} is how the mutation removes a directory that must be empty. */
@@ -126,7 +128,8 @@ final class MutationInputs {
   }
 
   /** In a {@code firstAttempt}, names that are usually absent are left to the commit to check. */
-  CompletableFuture<Void> load(List<Operand> operands, boolean firstAttempt) {
+  CompletableFuture<Void> load(List<Operand> operands, boolean firstAttempt, Caller caller) {
+    this.caller = caller;
     if (operands.size() > MAX_STORE_LOOKUPS) {
       listLimiter = new ConcurrencyLimiter(index.getScheduler(), MAX_CONCURRENT_LISTS);
       hasManyOperands = operands.size() > 2 * MAX_STORE_LOOKUPS;
@@ -297,7 +300,7 @@ final class MutationInputs {
                   lookUpKey(view, prefix + name, operands.stream().allMatch(Operand::usuallyAbsent))
                       .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
     } else {
-      observed = view.findChildren(prefix, names, listLimiter).thenAccept(found::putAll);
+      observed = view.findChildren(prefix, names, listLimiter, caller).thenAccept(found::putAll);
     }
     return observed.thenCompose(
         unused -> {

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of the namespace: turns the steps of a mutation into writes, or refuses them. */
 final class MutationPlanner {
-  /** The sender of a mutation. {@code principal} is its token id. */
-  record Caller(String principal, boolean isGateway) {}
+  /** The sender of a mutation. {@code principal} is its token id, and {@code waiter} can leave. */
+  record Caller(
+      String principal, boolean isGateway, io.listguard.server.index.common.Caller waiter) {}
 
   private final Scheduler scheduler;
   private final NamespaceListener listener;
@@ -89,7 +90,7 @@ final class MutationPlanner {
       Caller caller,
       @Nullable GuardChecker guard,
       boolean optimistic) {
-    CompletableFuture<Void> loaded = inputs.load(operands, optimistic);
+    CompletableFuture<Void> loaded = inputs.load(operands, optimistic, caller.waiter());
     // A large batch must not be planned on the network thread that delivered its last read.
     return (steps.size() == 1 ? loaded : loaded.thenRunAsync(() -> {}, scheduler))
         .thenCompose(

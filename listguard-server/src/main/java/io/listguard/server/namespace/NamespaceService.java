@@ -14,6 +14,7 @@ import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.Caller;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.SharedCaller;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.SlotKey;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Lookups and mutations. Futures fail with a {@link RequestException}. */
@@ -32,6 +34,8 @@ public final class NamespaceService {
 
   private record BatchKey(RequestId requestId, String principal) {}
 
+  private record RunningBatch(SharedCaller callers, CompletableFuture<MutationResponse> result) {}
+
   private final Scheduler scheduler;
   private final Index index;
   private final NamespaceListener listener;
@@ -39,8 +43,7 @@ public final class NamespaceService {
   private final StoreView storeView;
   private final Overlay overlay;
   private final ProtectedPaths protectedPaths;
-  private final Map<BatchKey, CompletableFuture<MutationResponse>> runningBatches =
-      new ConcurrentHashMap<>();
+  private final Map<BatchKey, RunningBatch> runningBatches = new ConcurrentHashMap<>();
   private final Map<SlotKey, CompletableFuture<Boolean>> runningAdoptions =
       new ConcurrentHashMap<>();
 
@@ -193,7 +196,7 @@ public final class NamespaceService {
   public CompletableFuture<MutationResponse> mutate(
       MutationRequest request, String principal, boolean fromGateway, Duration timeout) {
     long startNanos = scheduler.nanoTime();
-    return commitMutation(request, principal, fromGateway, timeout)
+    return commitMutation(request, principal, fromGateway, timeout, Caller.NONE)
         .thenCompose(response -> finishMutation(request, response, startNanos, timeout));
   }
 
@@ -203,22 +206,28 @@ public final class NamespaceService {
    * @param principal names the authenticated caller
    * @param fromGateway whether a delete is subject to {@link ProtectedPaths#checkS3Delete}
    * @param conflictTimeout how long conflicts are retried before the result is {@code OVERLOADED}
+   * @param caller once it and the callers of a batch's copies have left, the scans of the store
+   *     stop
    */
   public CompletableFuture<MutationResponse> commitMutation(
-      MutationRequest request, String principal, boolean fromGateway, Duration conflictTimeout) {
-    Supplier<CompletableFuture<MutationResponse>> call =
-        () ->
+      MutationRequest request,
+      String principal,
+      boolean fromGateway,
+      Duration conflictTimeout,
+      Caller caller) {
+    Function<Caller, CompletableFuture<MutationResponse>> call =
+        waiter ->
             new MutationCall(
                     scheduler,
                     this,
                     listener,
                     request,
-                    new MutationPlanner.Caller(principal, fromGateway),
+                    new MutationPlanner.Caller(principal, fromGateway, waiter),
                     conflictTimeout)
                 .run();
     return request.hasBatch()
-        ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), call)
-        : Futures.call(call);
+        ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), caller, call)
+        : Futures.call(() -> call.apply(caller));
   }
 
   /**
@@ -237,19 +246,20 @@ public final class NamespaceService {
 
   /** A resent batch shares the result of its running copy, because planning it takes seconds. */
   private CompletableFuture<MutationResponse> joinOrStartBatch(
-      BatchKey key, Supplier<CompletableFuture<MutationResponse>> call) {
-    var result = new CompletableFuture<MutationResponse>();
-    CompletableFuture<MutationResponse> running = runningBatches.putIfAbsent(key, result);
+      BatchKey key, Caller caller, Function<Caller, CompletableFuture<MutationResponse>> call) {
+    var batch = new RunningBatch(new SharedCaller(caller), new CompletableFuture<>());
+    RunningBatch running = runningBatches.putIfAbsent(key, batch);
     if (running != null) {
-      return running.copy();
+      running.callers().addCaller(caller);
+      return running.result().copy();
     }
     // Planning a batch can take too long for a network thread.
     Futures.forward(
-        CompletableFuture.completedFuture(call)
-            .thenComposeAsync(Supplier::get, scheduler)
-            .whenComplete((response, failure) -> runningBatches.remove(key, result)),
-        result);
-    return result.copy();
+        CompletableFuture.completedFuture(batch.callers())
+            .thenComposeAsync(call, scheduler)
+            .whenComplete((response, failure) -> runningBatches.remove(key, batch)),
+        batch.result());
+    return batch.result().copy();
   }
 
   public ProtectedPaths getProtectedPaths() {

@@ -141,7 +141,7 @@ public final class StoreView {
    * in a small directory, and at most about one for each name in a large one.
    */
   CompletableFuture<Map<String, Entry>> findChildren(
-      String prefix, List<String> names, ConcurrencyLimiter limiter) {
+      String prefix, List<String> names, ConcurrencyLimiter limiter, Caller caller) {
     List<String> targets =
         names.stream()
             .flatMap(name -> DirectoryMarkers.getKeyForms(prefix + name).stream())
@@ -154,7 +154,14 @@ public final class StoreView {
     Queue<ListPage> matches = new ConcurrentLinkedQueue<>();
     CompletableFuture<List<ListPage>> filtered =
         new SparseListing(
-                request -> limiter.run(() -> store.listObjects(request)),
+                request ->
+                    limiter.run(
+                        () ->
+                            Futures.call(
+                                () -> {
+                                  caller.checkActive();
+                                  return store.listObjects(request);
+                                })),
                 coveredCount -> Math.max(minRangeSize, coveredCount),
                 (page, remaining) ->
                     matches.add(

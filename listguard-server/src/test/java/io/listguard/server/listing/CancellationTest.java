@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
+import io.listguard.protocol.wire.MutationRequest;
+import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.protocol.wire.Target;
 import io.listguard.server.index.common.Caller;
+import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.testing.NamespaceFixture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +85,44 @@ class CancellationTest {
         .isLessThanOrEqualTo(sentCount + MAX_CONCURRENT_REQUEST_COUNT);
     assertThat(caller.costNanos).isPositive();
     assertThat(fixture.budget.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchStopsListingUnlessACopyStillHasItsCaller(boolean hasCopy) {
+    Target target = fixture.resolveTarget("/table/part-00000");
+    var request = MutationRequest.newBuilder();
+    for (int i = 0; i < OBJECT_COUNT; i += 10) {
+      request
+          .getBatchBuilder()
+          .addDeletesBuilder()
+          .setTarget(target.toBuilder().setPath("/table/part-%05d".formatted(i)));
+    }
+    request.getRequestIdBuilder().setTimestamp(target.getParent().getResolvedTimestamp());
+    NamespaceService namespace =
+        fixture.awaitCall(node -> CompletableFuture.completedFuture(node.namespace()));
+    Function<Caller, CompletableFuture<MutationResponse>> sendBatch =
+        caller ->
+            namespace.commitMutation(
+                request.build(),
+                NamespaceFixture.PRINCIPAL,
+                /* fromGateway= */ false,
+                Duration.ofMinutes(1),
+                caller);
+    fixture.storeRequestCount = 0;
+    var leaving = new TestCaller();
+    var batch = sendBatch.apply(leaving);
+    if (hasCopy) {
+      var unused = sendBatch.apply(new TestCaller());
+    }
+    runUntilStoreRequestCount(1);
+    leaving.active = false;
+    int sentCount = fixture.storeRequestCount;
+    fixture.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(batch).isDone();
+    assertThat(batch.isCompletedExceptionally()).isEqualTo(!hasCopy);
+    assertThat(fixture.storeRequestCount > sentCount).isEqualTo(hasCopy);
   }
 
   @ParameterizedTest

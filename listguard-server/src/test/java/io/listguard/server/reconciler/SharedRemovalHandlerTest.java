@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
+import io.listguard.server.index.common.Caller;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.rpc.RequestHandler;
 import io.listguard.server.rpc.SharedRemovalHandler;
@@ -36,7 +37,8 @@ class SharedRemovalHandlerTest {
                     message.message().getMutation(),
                     ReconcilerFixture.PRINCIPAL,
                     /* fromGateway= */ false,
-                    ReconcilerFixture.CONFLICT_TIMEOUT)
+                    ReconcilerFixture.CONFLICT_TIMEOUT,
+                    Caller.NONE)
                 .thenApply(
                     response -> {
                       storedAfterAdmittedStage.set(

@@ -3,7 +3,6 @@ package io.listguard.verification.scale;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.listguard.client.ListGuardClient;
-import io.listguard.s3api.S3Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -137,19 +136,16 @@ public final class OverloadCommand extends ScenarioCommand {
       return calls;
     }
 
-    /** Store requests without successes show work that was wasted. */
     private void logInterval(Duration interval) {
       int previousSuccessCount = successCount.get();
       int previousFailureCount = failureCount.get();
-      long previousListCount = context.countStoreRequests(S3Operation.LIST);
       sleepUninterruptibly(interval);
       context.logProgress(
-          "%d calls succeeded in at most %d ms, %d failed, and the store answered %d LISTs"
+          "%d calls succeeded in at most %d ms, and %d failed"
               .formatted(
                   successCount.get() - previousSuccessCount,
                   maxLatencyNanos.getThenReset() / 1_000_000,
-                  failureCount.get() - previousFailureCount,
-                  context.countStoreRequests(S3Operation.LIST) - previousListCount));
+                  failureCount.get() - previousFailureCount));
     }
 
     private CompletableFuture<Void> startCall(int number, long phaseStartNanos) {
