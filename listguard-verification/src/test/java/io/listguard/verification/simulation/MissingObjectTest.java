@@ -110,6 +110,21 @@ class MissingObjectTest {
   }
 
   @Test
+  @KnownIssue(id = "review-n 4", failure = "read of the lagging object")
+  void readWaitsForARecentImportedObjectThatIsAbsentPastTheLagBound() {
+    importFiles("a");
+    deleteObjects("a");
+    OpenFile file = world.await(client.openAsync("/table/a"));
+
+    var read = file.read(0, ByteBuffer.allocate(100));
+    world.runFor(LAG);
+    bucket.putObject("table/a", "rows");
+    world.runFor(LAG.multipliedBy(4));
+
+    assertThat(read).as("read of the lagging object").isCompletedWithValue(4);
+  }
+
+  @Test
   @KnownIssue(id = "K50", failure = "duration of the failing read")
   void readOfARecentCopyThatWasDeletedFailsAtOnce() {
     writeFileAndDeleteItsCopy(LAG.multipliedBy(10));
