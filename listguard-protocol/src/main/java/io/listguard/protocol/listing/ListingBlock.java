@@ -58,7 +58,7 @@ public final class ListingBlock {
     checkArgument(count >= 1 && count <= MAX_ENTRY_COUNT, "invalid entry count %s", count);
     long[] lengths = new long[count];
     long[] modificationTimes = new long[count];
-    int capacity = MAX_HEADER_BYTES + BlockInput.PADDING_BYTES;
+
     for (int i = 0; i < count; i++) {
       BlockEntry entry = entries.get(i);
       lengths[i] = entry.length();
@@ -68,10 +68,8 @@ public final class ListingBlock {
           Math.max(entry.key().length, etagLength) <= MAX_TEXT_BYTES,
           "key or etag is longer than %s bytes",
           MAX_TEXT_BYTES);
-      // The worst case is a template with two texts that differ in every byte.
-      capacity += MAX_ENTRY_OVERHEAD_BYTES + ((entry.key().length + etagLength) * 3 + 1) / 2;
     }
-    byte[] bytes = new byte[capacity];
+    byte[] bytes = new byte[getMaxByteCount(entries, includeEtags)];
     ByteBuffer output = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     output.put((byte) (includeEtags ? 1 : 0)).putShort((short) count);
     NumberColumn.encode(lengths, output);
@@ -81,6 +79,17 @@ public final class ListingBlock {
       TextColumn.encode(Lists.transform(entries, BlockEntry::etag), output);
     }
     return Arrays.copyOf(bytes, output.position() + BlockInput.PADDING_BYTES);
+  }
+
+  /** Returns an upper bound of the length of what {@link #encode} returns. */
+  public static int getMaxByteCount(List<BlockEntry> entries, boolean includeEtags) {
+    int byteCount = MAX_HEADER_BYTES + BlockInput.PADDING_BYTES;
+    for (BlockEntry entry : entries) {
+      int textLength = entry.key().length + (includeEtags ? entry.etag().length : 0);
+      // The worst case is a template with two texts that differ in every byte.
+      byteCount += MAX_ENTRY_OVERHEAD_BYTES + (textLength * 3 + 1) / 2;
+    }
+    return byteCount;
   }
 
   public int getEntryCount() {

@@ -108,7 +108,7 @@ final class TreePrefetch {
     node.requestedState = node.state;
     switch (node.state) {
       case NEEDS_INDEX -> {
-        needsIndexSoon |= 2 * remainingEntryCount >= entryLimit;
+        needsIndexSoon |= TreeWalk.PREFETCHES_PER_DISTANCE * remainingEntryCount >= entryLimit;
         node.requestedEntryCount = estimates.estimateEntryCount(node);
         (node.observedTree == null ? indexedNodes : observedNodes).add(node);
       }

@@ -37,7 +37,7 @@ final class TreeWalk {
   private static final int MAX_READ_AHEAD_ENTRY_COUNT = 8192;
 
   /** Reads are started this often within the distance that they cover. */
-  private static final int PREFETCHES_PER_DISTANCE = 4;
+  static final int PREFETCHES_PER_DISTANCE = 4;
 
   private final Scheduler scheduler;
   private final TreeReader reader;
@@ -79,7 +79,7 @@ final class TreeWalk {
         firstPage
             && !query.startAfter().isEmpty()
             && query.maxEntryCount() < DirectoryCursor.MAX_WINDOW_SIZE;
-    writer = new BlockWriter(query.includeEtags());
+    writer = new BlockWriter(query.includeEtags(), scheduler);
   }
 
   /** {@code location} is that of the query's path at the timestamp. */
@@ -128,14 +128,14 @@ final class TreeWalk {
 
   private CompletableFuture<Page> fillPage() {
     return Futures.repeatWhile(this::visitBufferedChildren)
+        .thenCompose(unused -> writer.finishListing())
         .thenApply(
-            unused -> {
-              EncodedListing listing = writer.buildListing();
+            listing -> {
               if (!truncated) {
                 reader.endTraversal();
               }
               previousPagesEntryCount += listing.entryCount;
-              writer = new BlockWriter(query.includeEtags());
+              writer = new BlockWriter(query.includeEtags(), scheduler);
               return Page.ofDirectory(listing, timestamp, truncated);
             });
   }
@@ -157,6 +157,10 @@ final class TreeWalk {
         stack.pop();
         sources.leaveDirectory();
         continue;
+      }
+      CompletableFuture<?> encoding = writer.findEncodingToAwait(query.maxByteCount());
+      if (encoding != null) {
+        return resumeAfter(encoding);
       }
       node.deferredEntry = null;
       Child child = node.batch.get(node.nextIndex);
