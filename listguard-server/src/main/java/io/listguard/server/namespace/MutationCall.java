@@ -75,6 +75,7 @@ final class MutationCall {
   private boolean planAttempted;
   private boolean commitAttempted;
   private @Nullable Reservation reservation;
+  private ObservedAbsences absences = new ObservedAbsences();
 
   MutationCall(
       Scheduler scheduler,
@@ -310,8 +311,9 @@ final class MutationCall {
   private CompletableFuture<Response> runAttempt(long timestamp, boolean optimistic) {
     planAttempted = true;
     Transaction transaction = index.beginTransaction();
+    absences = absences.createForNextAttempt();
     CompletableFuture<Plan> plan =
-        new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp)
+        new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp, absences)
             .plan(
                 operands,
                 caller,

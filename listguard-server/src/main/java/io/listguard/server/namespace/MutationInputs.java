@@ -103,6 +103,7 @@ final class MutationInputs {
   private final Set<Long> emptyDirectoryIds = ConcurrentHashMap.newKeySet();
 
   private final Removal.Kind emptyRemovalKind;
+  private final ObservedAbsences absences;
 
   /** Set for a mutation that is large enough to share LIST requests. */
   private @Nullable ConcurrencyLimiter listLimiter;
@@ -116,7 +117,9 @@ final class MutationInputs {
       NamespaceListener listener,
       Removal.Kind emptyRemovalKind,
       Transaction transaction,
-      long timestamp) {
+      long timestamp,
+      ObservedAbsences absences) {
+    this.absences = absences;
     this.listener = listener;
     this.emptyRemovalKind = emptyRemovalKind;
     this.index = namespace.getIndex();
@@ -255,7 +258,7 @@ final class MutationInputs {
           transaction.requireNoEntry(key);
         } else {
           unindexedNames.add(key.name());
-          transaction.requireEmptySince(key, timestamp);
+          transaction.requireEmptySince(key, absences.getObservationStart(key, timestamp));
         }
       }
     }
@@ -274,7 +277,11 @@ final class MutationInputs {
                 later ->
                     index
                         .getDirectories()
-                        .getSlots(observed.getKey(), observed.getValue(), timestamp, later)));
+                        .getSlots(
+                            observed.getKey(),
+                            observed.getValue(),
+                            absences.getEarliestStart(timestamp),
+                            later)));
   }
 
   /**
@@ -297,7 +304,11 @@ final class MutationInputs {
           Futures.mapAll(
               names,
               name ->
-                  lookUpKey(view, prefix + name, operands.stream().allMatch(Operand::usuallyAbsent))
+                  lookUpKey(
+                          view,
+                          new SlotKey(parent.getId(), name),
+                          prefix + name,
+                          operands.stream().allMatch(Operand::usuallyAbsent))
                       .thenAccept(entry -> entry.ifPresent(value -> found.put(name, value))));
     } else {
       observed = view.findChildren(prefix, names, listLimiter, caller).thenAccept(found::putAll);
@@ -318,13 +329,13 @@ final class MutationInputs {
 
   /** HEAD finds a direct write that LIST does not show yet. An exclusive key has none. */
   private CompletableFuture<Optional<Entry>> lookUpKey(
-      StoreView view, String key, boolean usuallyAbsent) {
+      StoreView view, SlotKey slot, String key, boolean usuallyAbsent) {
     return listener
         .readModes()
         .thenCompose(
             modes ->
                 modes.getKeyMode(key, listener.estimateStoreTime()) == DirectoryMode.EXCLUSIVE
-                    ? view.lookUpListed(key)
+                    ? absences.lookUpUnlessAbsent(slot, timestamp, () -> view.lookUpFlat(key))
                     : lookUpSharedKey(view, key, usuallyAbsent));
   }
 
@@ -355,6 +366,7 @@ final class MutationInputs {
             children -> overlay.adoptNow(children.getKey(), children.getValue(), timestamp))
         .thenRun(
             () -> {
+              absences.keepForNextAttempt();
               throw new ConflictException("A name was adopted from the store");
             });
   }

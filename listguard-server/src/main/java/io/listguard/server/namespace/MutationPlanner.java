@@ -58,7 +58,8 @@ final class MutationPlanner {
       NamespaceListener listener,
       List<MutationStep> steps,
       Transaction transaction,
-      long timestamp) {
+      long timestamp,
+      ObservedAbsences absences) {
     this.scheduler = scheduler;
     this.listener = listener;
     this.index = namespace.getIndex();
@@ -70,7 +71,8 @@ final class MutationPlanner {
         steps.get(0) instanceof MutationStep.Deletion step
             ? getRemovalKind(step.request().getMarkerPolicy())
             : Removal.Kind.EMPTY_DIRECTORY;
-    this.inputs = new MutationInputs(namespace, listener, emptyRemovalKind, transaction, timestamp);
+    this.inputs =
+        new MutationInputs(namespace, listener, emptyRemovalKind, transaction, timestamp, absences);
     this.directWriters = new DirectWriterPlanner(inputs, listener, steps, transaction, timestamp);
     this.timestamp = timestamp;
     this.timeMillis = scheduler.currentTimeMillis();

@@ -39,6 +39,7 @@ import java.util.function.Function;
  */
 public final class StoreView {
   private static final int LOOKUP_PAGE_SIZE = 32;
+  private static final int FLAT_LOOKUP_PAGE_SIZE = 8;
   private static final int MAX_RANGES_PER_DIRECTORY = 64;
 
   private final ObjectStore store;
@@ -230,6 +231,35 @@ public final class StoreView {
                 page.objects().isEmpty()
                     ? lookUpListed(key)
                     : completedFuture(Optional.of(toDirectory(key))));
+  }
+
+  /**
+   * As {@link #lookUpListed}, where the filter must find an object under each common prefix. A
+   * file, a directory and an absent key each take one request, unless many other keys start with
+   * {@code key}.
+   */
+  CompletableFuture<Optional<Entry>> lookUpFlat(String key) {
+    String prefix = key.substring(0, key.lastIndexOf('/') + 1);
+    return listPage(ListRequest.ofPrefix(key).withMaxKeys(FLAT_LOOKUP_PAGE_SIZE))
+        .thenCompose(
+            page -> {
+              var ownForms =
+                  new ListPage(
+                      page.objects().stream()
+                          .filter(
+                              object ->
+                                  DirectoryMarkers.getKeyForms(key).contains(object.key())
+                                      && !object.key().endsWith("/"))
+                          .toList(),
+                      page.streamKeys().anyMatch(listed -> listed.startsWith(key + "/"))
+                          ? List.of(key + "/")
+                          : List.of(),
+                      null);
+              Entry entry = getChildren(prefix, ownForms).get(key.substring(prefix.length()));
+              return page.nextContinuationToken() == null || (entry != null && entry.hasDirectory())
+                  ? completedFuture(Optional.ofNullable(entry))
+                  : lookUpListed(key);
+            });
   }
 
   private CompletableFuture<Optional<Entry>> lookUpEachForm(String key) {

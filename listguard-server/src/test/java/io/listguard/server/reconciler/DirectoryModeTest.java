@@ -112,6 +112,49 @@ class DirectoryModeTest {
   }
 
   @Test
+  void renameOfAnUnusedDirectorySendsOneListRequestForEachName() {
+    fixture.adoptPath("/t");
+    List<String> prefixes = new ArrayList<>();
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (method.getName().equals("listObjects")) {
+            prefixes.add(((io.listguard.objectstore.ListRequest) arguments[0]).prefix());
+          }
+        });
+
+    assertExclusive(renamePath("/t/b", "/t/c"));
+
+    assertThat(prefixes)
+        .filteredOn(prefix -> prefix.startsWith("t/"))
+        .containsExactlyInAnyOrder("t/", "t/b", "t/c");
+  }
+
+  /** The keys of the siblings fill the first page of each lookup. */
+  @Test
+  void mutationsFindEachFormOfAnUnusedNameBehindItsSiblings() {
+    for (String name : List.of("file", "directory", "legacy", "absent")) {
+      for (int index = 0; index < 10; index++) {
+        bucket.putObject("t/" + name + "-/" + index, "");
+      }
+    }
+    writeDirectly("t/file", "t/directory", "t/directory/f", "t/legacy_$folder$", "t/only_$folder$");
+    fixture.adoptPath("/t");
+
+    for (String name : List.of("file", "directory", "legacy", "only")) {
+      renamePath("/t/" + name, "/t/a/new-" + name);
+    }
+    renamePath("/t/b", "/t/absent");
+
+    assertThat(fixture.listKeys())
+        .contains(
+            "t/a/new-file",
+            "t/a/new-directory/f",
+            "t/a/new-legacy/",
+            "t/a/new-only/",
+            "t/absent/f");
+  }
+
+  @Test
   void callsInAnAdoptedTreeNeitherWaitNorChangeTheBucketBeforeTheirReply() {
     fixture.adoptPath("/t");
     Map<String, String> before = bucket.getContents();
