@@ -68,6 +68,11 @@ public interface Scheduler extends Executor {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns whether callers wait for the CPU, so that periodic work should start later. */
+  default boolean areCallersDelayed() {
+    return false;
+  }
+
   default CompletableFuture<Void> sleep(Duration delay) {
     var elapsed = new CompletableFuture<Void>();
     schedule(delay, () -> elapsed.complete(null));

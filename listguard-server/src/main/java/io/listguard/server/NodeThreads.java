@@ -102,6 +102,12 @@ final class NodeThreads implements Scheduler {
   }
 
   @Override
+  public boolean areCallersDelayed() {
+    BackgroundGate gate = backgroundGate;
+    return gate != null && gate.areCallersDelayed();
+  }
+
+  @Override
   public Executor getCallerExecutor() {
     return callerExecutor.get();
   }

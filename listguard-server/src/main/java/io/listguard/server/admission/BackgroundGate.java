@@ -48,7 +48,8 @@ public final class BackgroundGate {
                 .thenApply(unused -> endNanos - scheduler.nanoTime() > 0 && areCallersDelayed()));
   }
 
-  private synchronized boolean areCallersDelayed() {
+  /** See {@link Scheduler#areCallersDelayed}. */
+  public synchronized boolean areCallersDelayed() {
     long nowNanos = scheduler.nanoTime();
     if (!controller.hasRecentCallers(nowNanos)) {
       return false;

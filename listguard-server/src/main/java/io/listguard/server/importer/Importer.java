@@ -296,7 +296,7 @@ public record Importer(
             task.getPrefix(),
             scanner.filter().withModes(),
             cutoffSecond,
-            /* requested= */ false,
+            SubtreeImporter.Origin.PREFIX_LOCK,
             transaction -> {});
     return new SubdirectoryPass(
             index,
@@ -382,7 +382,7 @@ public record Importer(
             task.getPrefix(),
             scanner.filter().withModes(),
             StoreRecords.NO_CUTOFF,
-            /* requested= */ true,
+            SubtreeImporter.Origin.FIRST_USE,
             precondition);
     return (view.merged()
             ? scanner.continueScan(
@@ -483,7 +483,7 @@ public record Importer(
             view.prefix(),
             scanner.filter(),
             StoreRecords.NO_CUTOFF,
-            /* requested= */ true,
+            SubtreeImporter.Origin.OPERATOR,
             view::requireUnmoved);
     return passImport(
             row,

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
@@ -30,6 +31,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.namespace.FlatScanner;
 import io.listguard.server.namespace.StoreTree;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +48,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +63,18 @@ import org.jspecify.annotations.Nullable;
 public final class SubtreeImporter {
   private static final int RUNS_PER_SCAN = 2;
 
+  enum Origin {
+    PREFIX_LOCK,
+    OPERATOR,
+    /** Nothing waits for it, and its transactions delay those of callers. */
+    FIRST_USE
+  }
+
   /**
    * The directory whose subdirectories are imported.
    *
    * @param filter applies {@code cutoffSecond} to the store's answers
-   * @param requested false for a prefix lock
+   * @param origin what the import is for
    * @param precondition is added to each transaction
    */
   record Parent(
@@ -72,7 +82,7 @@ public final class SubtreeImporter {
       String prefix,
       StoreFilter filter,
       long cutoffSecond,
-      boolean requested,
+      Origin origin,
       Consumer<Transaction> precondition) {}
 
   private record Candidate(NamedSlot named, String prefix) {
@@ -95,9 +105,12 @@ public final class SubtreeImporter {
   /** Bounds the keys in memory, over all tasks of this node. */
   private final ConcurrencyLimiter runLimiter;
 
+  private final ConcurrencyLimiter firstUseLimiter;
+
   public SubtreeImporter(ImportScanner scanner, ReconcilerConfig config) {
     this.scanner = scanner;
     index = scanner.index();
+    firstUseLimiter = new ConcurrencyLimiter(scanner.scheduler(), 1);
     runLimiter =
         new ConcurrencyLimiter(scanner.scheduler(), RUNS_PER_SCAN * config.maxImportScans());
   }
@@ -178,10 +191,27 @@ public final class SubtreeImporter {
                         resultListener.accept(result);
                         return handler.apply(pairTrees(run, result), since);
                       });
+      Supplier<CompletableFuture<Void>> limited =
+          () -> runLimiter.run(() -> index.takeTimestamp().thenCompose(scan));
       return scanner
-          .awaitSnapshotTransfers(parent.requested())
-          .thenCompose(unused -> runLimiter.run(() -> index.takeTimestamp().thenCompose(scan)));
+          .awaitSnapshotTransfers(parent.origin() != Origin.PREFIX_LOCK)
+          .thenCompose(
+              unused ->
+                  parent.origin() == Origin.FIRST_USE ? runBehindCallers(limited) : limited.get());
     };
+  }
+
+  private CompletableFuture<Void> runBehindCallers(Supplier<CompletableFuture<Void>> run) {
+    Scheduler scheduler = scanner.scheduler();
+    return firstUseLimiter.run(
+        () -> {
+          long startNanos = scheduler.nanoTime();
+          return run.get()
+              .thenCompose(
+                  unused ->
+                      scheduler.yieldToCallers(
+                          Duration.ofNanos(scheduler.nanoTime() - startNanos)));
+        });
   }
 
   private static List<Subtree> pairTrees(List<Candidate> run, FlatScanner.Result result) {

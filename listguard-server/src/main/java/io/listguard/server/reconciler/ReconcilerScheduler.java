@@ -79,6 +79,7 @@ record ReconcilerScheduler(
             this::leadsPartition,
             Maps.filterKeys(guarded, DIRECTORY_QUEUES::contains));
     Duration shortInterval = Comparators.min(config.getScanInterval(), MAX_DIRECTORY_SCAN_INTERVAL);
+    Supplier<CompletableFuture<Void>> directoryScan = deferWhileBusy(directoryScanner);
     runPeriodically(shortInterval, ownership::refreshState);
     runPeriodically(
         shortInterval,
@@ -86,9 +87,9 @@ record ReconcilerScheduler(
           rowKeys.getPartitions().stream()
               .filter(partition -> leadsPartition(partition) && ownership.isRecentlyVerified())
               .forEach(revocationDelay::recordLeadership);
-          return directoryScanner.startScans();
+          return directoryScan.get();
         });
-    runPeriodically(shortInterval, createImportScanner(guarded)::startScans);
+    runPeriodically(shortInterval, deferWhileBusy(createImportScanner(guarded)));
     startStaggeredScans(
         Maps.filterKeys(
             guarded, queue -> !IMPORT_QUEUES.contains(queue) && !DIRECTORY_QUEUES.contains(queue)));
@@ -183,8 +184,14 @@ record ReconcilerScheduler(
               handlers);
       scheduler.schedule(
           interval.multipliedBy(ownerPartitions.get(0)).dividedBy(partitions.size()),
-          () -> runPeriodically(interval, scanner::startScans));
+          () -> runPeriodically(interval, deferWhileBusy(scanner)));
     }
+  }
+
+  /** A staggered scan skips one run at most, so it keeps its phase. */
+  private Supplier<CompletableFuture<Void>> deferWhileBusy(WorkScanner scanner) {
+    Duration maxDelay = config.getScanInterval().multipliedBy(7).dividedBy(8);
+    return new ScanDeferral(scheduler, maxDelay, scanner::startScans)::runUnlessBusy;
   }
 
   private void runPeriodically(Duration interval, Supplier<CompletableFuture<Void>> task) {
