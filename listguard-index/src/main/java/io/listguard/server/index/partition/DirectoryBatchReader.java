@@ -5,15 +5,20 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import io.listguard.protocol.listing.BlockEntry;
 import io.listguard.protocol.listing.ListingBlock;
+import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.DirectoryQueries;
 import io.listguard.server.index.proto.DirectoryResults;
 import io.listguard.server.index.proto.DirectoryResults.Status;
+import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.ShardHeader;
 import io.listguard.server.index.proto.ShardQuery;
+import io.listguard.server.index.slots.AdjacentShards;
+import io.listguard.server.index.slots.PackedSlot;
 import io.listguard.server.index.slots.SlotStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** Answers {@link DirectoryQueries}. The files of all directories share the reply's blocks. */
@@ -27,6 +32,7 @@ final class DirectoryBatchReader {
   private final DirectoryResults.Builder results = DirectoryResults.newBuilder();
   private final List<BlockEntry> files = new ArrayList<>();
   private final ShardQuery.Scan scan;
+  private final Map<Long, AdjacentShards.Shard> adjacentShards;
   private long remainingEntryCount;
 
   private DirectoryBatchReader(
@@ -35,6 +41,10 @@ final class DirectoryBatchReader {
     this.horizon = horizon;
     this.queries = queries;
     this.timestamp = timestamp;
+    adjacentShards =
+        queries.getOnlyHeaders()
+            ? Map.of()
+            : AdjacentShards.readShards(store.getRows(), queries.getDirectoryIdsList());
     remainingEntryCount = queries.getMaxEntryCount();
     scan =
         ShardQuery.Scan.newBuilder()
@@ -69,7 +79,9 @@ final class DirectoryBatchReader {
   }
 
   private Status readDirectory(long directoryId) {
-    ShardHeader header = ShardRows.readHeader(store.getRows(), directoryId);
+    AdjacentShards.Shard adjacent = adjacentShards.get(DirectoryIds.toHashKey(directoryId));
+    ShardHeader header =
+        adjacent == null ? ShardRows.readHeader(store.getRows(), directoryId) : adjacent.header();
     boolean merged = ShardRows.isMerged(directoryId, header, timestamp);
     long entryCount = header.getSlotCount() - (merged ? 0 : header.getTombstoneCount());
     if (queries.getOnlyHeaders()) {
@@ -93,7 +105,9 @@ final class DirectoryBatchReader {
       return Status.POSTPONED;
     }
     remainingEntryCount -= entryCount;
-    if (!listSlots(directoryId, header, scan)) {
+    if (adjacent != null && header.getLastChangeTimestamp() <= timestamp) {
+      adjacent.block().decodeSlots().forEach(this::addEntry);
+    } else if (!listSlots(directoryId, header, scan)) {
       return Status.LARGE;
     }
     if (!merged) {
@@ -102,6 +116,14 @@ final class DirectoryBatchReader {
     return listSlots(directoryId, header, scan.toBuilder().setTombstones(true).build())
         ? Status.MERGED_LISTED
         : Status.LARGE;
+  }
+
+  private void addEntry(PackedSlot slot) {
+    if (slot.isFile()) {
+      files.add(slot.toBlockEntry(queries.getPackEtags()));
+    } else {
+      results.addSlots(NamedSlot.newBuilder().setName(slot.getName()).setSlot(slot.toSlot()));
+    }
   }
 
   private boolean listSlots(long directoryId, ShardHeader header, ShardQuery.Scan selection) {
