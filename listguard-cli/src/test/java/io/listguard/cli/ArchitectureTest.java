@@ -45,6 +45,7 @@ class ArchitectureTest {
           "server.ownership",
           "server.importer",
           "server.inspection",
+          "server.history",
           "server.reconciler",
           "server.admission",
           "server.rpc",
@@ -98,6 +99,7 @@ class ArchitectureTest {
                     "server.ownership",
                     "server.importer",
                     "server.inspection",
+                    "server.history",
                     "server.reconciler")))
         .should()
         .callMethod(System.class, "nanoTime")

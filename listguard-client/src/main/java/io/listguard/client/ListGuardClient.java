@@ -128,6 +128,10 @@ public final class ListGuardClient implements AutoCloseable {
     return sender.awaitDeferredDelays();
   }
 
+  public HistoryClient getHistoryClient() {
+    return new HistoryClient(sender, namespace);
+  }
+
   public GatewayClient getGatewayClient() {
     return new GatewayClient(sender, namespace);
   }

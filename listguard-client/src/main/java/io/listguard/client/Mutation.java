@@ -1,21 +1,26 @@
 package io.listguard.client;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
+import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.MutationBatch;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.RequestId;
 import io.listguard.protocol.wire.Target;
+import io.listguard.protocol.wire.Undelete;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A mutation with valid paths that is not yet bound to parent directories or a request id. */
 final class Mutation {
@@ -65,6 +70,22 @@ final class Mutation {
   static Mutation deleteMarker(String path) {
     Mutation mutation = of(new Batch().delete(path, DeleteMode.EMPTY_DIRECTORY));
     mutation.request.getDeleteBuilder().setMarkerPolicy(Delete.MarkerPolicy.ANY_MARKER);
+    return mutation;
+  }
+
+  static Mutation undelete(String path, String destination, @Nullable Instant asOf) {
+    NamespacePath target = NamespacePath.parse(destination);
+    if (target.isRoot()) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT, "An undelete needs a path below the root");
+    }
+    var mutation = new Mutation();
+    Undelete.Builder undelete =
+        mutation.request.getUndeleteBuilder().setPath(path).setDestination(destination);
+    if (asOf != null) {
+      undelete.setAsOfMillis(asOf.toEpochMilli());
+    }
+    mutation.addTarget(undelete.getTopLevelBuilder(), target.getAncestor(1));
     return mutation;
   }
 
@@ -136,8 +157,9 @@ final class Mutation {
     return removedPaths;
   }
 
+  /** An undelete may move as many entries as a batch. */
   boolean isBatch() {
-    return request.hasBatch();
+    return request.hasBatch() || request.hasUndelete();
   }
 
   Duration getProcessingTime() {

@@ -20,6 +20,12 @@ public final class NamespacePath {
   /** The top-level name under which ListGuard keeps its own objects. */
   public static final String RESERVED_NAME = ".listguard";
 
+  /** The name under which the snapshots of a directory are read. No listing shows it. */
+  public static final String SNAPSHOT_DIRECTORY_NAME = ".snapshot";
+
+  /** Where the index keeps removed entries. Only {@link #parseInternal} accepts it. */
+  public static final NamespacePath HISTORY = new NamespacePath("/" + RESERVED_NAME + "/history");
+
   /** The store's key limit. It also limits one name, and the path of a new file or directory. */
   public static final int MAX_KEY_BYTES = 1024;
 
@@ -58,6 +64,15 @@ public final class NamespacePath {
     }
     return new NamespacePath(
         isCanonical ? path : "/" + String.join("/", NAME_SPLITTER.split(path)));
+  }
+
+  /** Parses a path that the index has written, which may be under {@link #HISTORY}. */
+  public static NamespacePath parseInternal(String path) {
+    if (!(path + "/").startsWith(HISTORY + "/")) {
+      return parse(path);
+    }
+    return parse(path.substring(1 + RESERVED_NAME.length()))
+        .replaceAncestor(ROOT, HISTORY.getParent());
   }
 
   /** Returns the hash that selects the shard of {@code name}. It is part of the disk format. */
@@ -180,6 +195,20 @@ public final class NamespacePath {
   public NamespacePath resolve(String name) {
     checkName(name, 0, name.length(), /* topLevel= */ isRoot());
     return new NamespacePath(isRoot() ? "/" + name : text + "/" + name);
+  }
+
+  /** Returns the path at which the snapshot {@code name} of this one is read. */
+  public NamespacePath resolveSnapshot(String name) {
+    return resolve(SNAPSHOT_DIRECTORY_NAME).resolve(name);
+  }
+
+  /** Returns this path, which starts with {@code ancestor}, after a rename of that ancestor. */
+  public NamespacePath replaceAncestor(NamespacePath ancestor, NamespacePath replacement) {
+    if (equals(ancestor)) {
+      return replacement;
+    }
+    return new NamespacePath(
+        "/" + replacement.toPrefix() + toKey().substring(ancestor.toPrefix().length()));
   }
 
   /** Returns whether this path is {@code ancestor} or is under it. */

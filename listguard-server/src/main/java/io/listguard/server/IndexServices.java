@@ -9,12 +9,14 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.ResolveRequest;
 import io.listguard.protocol.wire.Response;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.history.SnapshotService;
 import io.listguard.server.index.TransactionService;
 import io.listguard.server.index.common.Caller;
 import io.listguard.server.index.common.MemoryBudget;
@@ -60,6 +62,7 @@ public final class IndexServices implements AutoCloseable {
   private final TransactionService transactions;
   private final NamespaceService namespace;
   private final ListingService listings;
+  private final SnapshotService snapshots;
   private final Reconciler reconciler;
   private final GatewayService gateways;
   private BiFunction<Principal, Request, Caller> callerFactory =
@@ -111,6 +114,7 @@ public final class IndexServices implements AutoCloseable {
         new ReconcilerListener(
             scheduler, transactions.getIndex(), retryingStore, reconcilerConfig, metrics);
     namespace = new NamespaceService(scheduler, transactions.getIndex(), retryingStore, listener);
+    snapshots = new SnapshotService(namespace, incarnation);
     reconciler = new Reconciler(listener, namespace, transactions::isLeader);
     gateways =
         new GatewayService(
@@ -207,13 +211,10 @@ public final class IndexServices implements AutoCloseable {
   private CompletableFuture<RpcMessage<Response>> callService(
       Principal principal, Request request) {
     return switch (request.getBodyCase()) {
-      case LOOKUP ->
-          toReply(
-              namespace.lookUp(
-                  NamespacePath.parse(request.getLookup().getPath()),
-                  callerFactory.apply(principal, request)),
-              Response.Builder::setLookup);
-      case RESOLVE -> resolveDirectory(request.getResolve());
+      case LOOKUP -> toReply(lookUp(principal, request), Response.Builder::setLookup);
+      case RESOLVE ->
+          snapshots.resolve(
+              request.getResolve().getPath(), () -> resolveDirectory(request.getResolve()));
       case MUTATION ->
           toReply(
               Futures.callAfter(
@@ -229,8 +230,10 @@ public final class IndexServices implements AutoCloseable {
                               : Caller.NONE)),
               Response.Builder::setMutation);
       case LIST ->
-          listings
-              .list(request.getList(), callerFactory.apply(principal, request))
+          snapshots
+              .list(
+                  request.getList(),
+                  () -> listings.list(request.getList(), callerFactory.apply(principal, request)))
               .thenApply(
                   reply ->
                       new RpcMessage<>(
@@ -250,6 +253,12 @@ public final class IndexServices implements AutoCloseable {
           throw new RequestException(
               ErrorCode.INVALID_ARGUMENT, "Unsupported request type " + request.getBodyCase());
     };
+  }
+
+  private CompletableFuture<Entry> lookUp(Principal principal, Request request) {
+    NamespacePath path = NamespacePath.parse(request.getLookup().getPath());
+    return snapshots.lookUp(
+        path, () -> namespace.lookUp(path, callerFactory.apply(principal, request)));
   }
 
   private CompletableFuture<RpcMessage<Response>> resolveDirectory(ResolveRequest request) {

@@ -10,6 +10,7 @@ import io.listguard.protocol.wire.AdminRequest;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.HistoryRequest;
 import io.listguard.protocol.wire.ModeChange;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Principal;
@@ -95,13 +96,15 @@ public final class AuditLog implements AutoCloseable {
     if (mutation.hasRename()
         || mutation.hasDelete()
         || mutation.hasBatch()
+        || mutation.hasUndelete()
         || mayHaveOverwritten(mutation.getCreateFile(), response)
         || admin.hasCreateToken()
         || admin.hasRevokeTokenId()
         || admin.hasLimitToken()
         || admin.hasProtect()
         || admin.hasUnprotectPath()
-        || request.getOverlay().hasChangeMode()) {
+        || request.getOverlay().hasChangeMode()
+        || Rights.isHistoryChange(request.getOverlay().getHistory())) {
       String result = response.hasFailure() ? response.getFailure().getCode().name() : "OK";
       var event =
           new Event(Instant.now(), principal, request, result, Waiter.createForCaller(scheduler));
@@ -176,6 +179,8 @@ public final class AuditLog implements AutoCloseable {
     event.put("result", result);
     if (request.hasMutation()) {
       writeMutation(event, request.getMutation());
+    } else if (request.getOverlay().hasHistory()) {
+      writeHistoryChange(event, request.getOverlay().getHistory());
     } else if (request.hasOverlay()) {
       ModeChange change = request.getOverlay().getChangeMode();
       writeLine(
@@ -240,12 +245,30 @@ public final class AuditLog implements AutoCloseable {
           event
               .put("operation", "overwrite")
               .put("path", mutation.getCreateFile().getTarget().getPath()));
+    } else if (mutation.hasUndelete()) {
+      writeLine(
+          event
+              .put("operation", "undelete")
+              .put("path", mutation.getUndelete().getPath())
+              .put("destination", mutation.getUndelete().getDestination()));
     } else if (mutation.hasDelete()) {
       writeDelete(event, mutation.getDelete());
     } else {
       mutation.getBatch().getDeletesList().forEach(delete -> writeDelete(event.deepCopy(), delete));
       mutation.getBatch().getRenamesList().forEach(rename -> writeRename(event.deepCopy(), rename));
     }
+  }
+
+  private void writeHistoryChange(ObjectNode event, HistoryRequest change) {
+    event.put("path", change.getPath());
+    if (change.hasSetKeepSeconds()) {
+      event.put("operation", "set-retention").put("keep_seconds", change.getSetKeepSeconds());
+    } else if (change.hasCreateSnapshot()) {
+      event.put("operation", "create-snapshot").put("name", change.getCreateSnapshot().getName());
+    } else {
+      event.put("operation", "delete-snapshot").put("name", change.getDeleteSnapshot());
+    }
+    writeLine(event);
   }
 
   private void writeRename(ObjectNode event, Rename rename) {

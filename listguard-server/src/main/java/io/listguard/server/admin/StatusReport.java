@@ -185,6 +185,7 @@ public record StatusReport(String summary, List<Section> sections) {
             "Overdue",
             "Tombstones pruned",
             "Lag violations",
+            "Retained bytes",
             "Hidden objects",
             "Missing objects"),
         status.getNodesList().stream()
@@ -206,6 +207,7 @@ public record StatusReport(String summary, List<Section> sections) {
         reconciler.getBacklogAgeSeconds() + "s",
         reconciler.getPrunedTombstoneCount(),
         reconciler.getLagViolationCount(),
+        reconciler.getRetainedByteCount(),
         reconciler.getHiddenObjectCount(),
         reconciler.getMissingObjectCount());
   }

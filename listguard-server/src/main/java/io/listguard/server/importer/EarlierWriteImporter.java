@@ -2,9 +2,11 @@ package io.listguard.server.importer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.listguard.common.Futures;
@@ -55,6 +57,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -159,7 +162,12 @@ final class EarlierWriteImporter {
         && StoreProbe.isWithinKeyLimit(toCurrentKey(key))
         && getKeyHistory(key).stream()
             .flatMap(
-                form -> NamespacePath.parse("/" + form).getParent().getParent().getNames().stream())
+                form ->
+                    NamespacePath.parseInternal("/" + form)
+                        .getParent()
+                        .getParent()
+                        .getNames()
+                        .stream())
             .noneMatch(WorkRecorder::isTemporaryName);
   }
 
@@ -243,7 +251,7 @@ final class EarlierWriteImporter {
      */
     SiblingImport(String parentPrefix, List<ObjectSummary> objects, long since, long timestamp) {
       this.parentPrefix = parentPrefix;
-      this.parentPath = NamespacePath.parse("/" + toCurrentKey(parentPrefix));
+      this.parentPath = NamespacePath.parseInternal("/" + toCurrentKey(parentPrefix));
       this.objects = objects;
       this.keys = Lists.transform(objects, ObjectSummary::key);
       this.since = since;
@@ -347,8 +355,19 @@ final class EarlierWriteImporter {
                         .allocateNumbers(missingNames.size())
                         .thenCompose(
                             number ->
-                                commitFiles(
-                                    view, addDirectories(view, missingNames, number), files));
+                                scanner
+                                    .namespace()
+                                    .getHistory()
+                                    .prepareImport(transaction, directory::path)
+                                    .thenCompose(
+                                        markImported ->
+                                            commitFiles(
+                                                view,
+                                                addDirectories(
+                                                    view, missingNames, number, markImported),
+                                                ImmutableMap.copyOf(
+                                                    Maps.transformValues(
+                                                        files, markImported::apply)))));
               });
     }
 
@@ -394,7 +413,11 @@ final class EarlierWriteImporter {
     /**
      * Returns the id of the last of {@code names}, which are nested, or else that of {@code view}.
      */
-    private long addDirectories(DirectoryView view, List<String> names, long firstNumber) {
+    private long addDirectories(
+        DirectoryView view,
+        List<String> names,
+        long firstNumber,
+        UnaryOperator<Entry> markImported) {
       long parentId = view.directory().getId();
       for (int i = 0; i < names.size(); i++) {
         var slot = new SlotKey(parentId, names.get(i));
@@ -409,9 +432,10 @@ final class EarlierWriteImporter {
         PathResolver.putLink(transaction, parentId, slot);
         transaction.putEntry(
             slot,
-            Entry.newBuilder()
-                .setDirectory(DirectoryEntry.newBuilder().setDirectoryId(parentId))
-                .build());
+            markImported.apply(
+                Entry.newBuilder()
+                    .setDirectory(DirectoryEntry.newBuilder().setDirectoryId(parentId))
+                    .build()));
       }
       return parentId;
     }

@@ -142,7 +142,7 @@ public final class RenamedImports {
   private CompletableFuture<Optional<PendingImport>> locateImport(StoredRow row, long timestamp) {
     ImportTask task = row.parse(ImportTask.parser());
     return paths
-        .locate(NamespacePath.parse("/" + task.getPrefix()), timestamp)
+        .locate(NamespacePath.parseInternal("/" + task.getPrefix()), timestamp)
         .thenApply(
             location ->
                 location instanceof Location.Directory found

@@ -129,7 +129,7 @@ public record DisplacedObjectFinder(
   /** Returns the directory that has the file or the marker whose natural key is {@code key}. */
   private static NamespacePath getOwnerPath(String key) {
     String prefix = ReconcilerKeys.getListingPrefix(key);
-    return NamespacePath.parse(
+    return NamespacePath.parseInternal(
         "/" + prefix + (isMarker(key) ? StoreView.getName(prefix, key) : ""));
   }
 

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.listguard.common.Futures;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -58,12 +57,8 @@ final class ContinuationTokens {
     if (request.getContinuationToken().isEmpty()) {
       return ListContinuation.getDefaultInstance();
     }
-    ListContinuation token;
-    try {
-      token = ListContinuation.parseFrom(request.getContinuationToken());
-    } catch (InvalidProtocolBufferException e) {
-      throw new RequestException(ErrorCode.INVALID_ARGUMENT, "continuation_token is malformed");
-    }
+    ListContinuation token = ListingReplies.parseToken(request);
+
     // A position in a recursive listing is also one among the children.
     if ((token.getQueryHash() != hashQuery(path, request)
             && token.getQueryHash()

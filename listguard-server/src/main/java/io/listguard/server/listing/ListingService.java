@@ -6,9 +6,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.listing.ListingBlock;
 import io.listguard.protocol.rpc.RpcMessage;
-import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ListContinuation;
 import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.ListResponse;
@@ -32,8 +30,6 @@ import java.util.concurrent.CompletableFuture;
 public final class ListingService {
   /** A smaller limit marks a probe, which is not worth loading the whole directory for. */
   private static final int MIN_CACHED_LIMIT = 1000;
-
-  private static final int MAX_CACHED_DIGEST_COUNT = 65_536;
 
   /** A buffered entry takes about 200 bytes of heap. */
   private static final int MAX_SUSPENDED_ENTRY_COUNT = 400_000;
@@ -130,22 +126,7 @@ public final class ListingService {
   private PageQuery toQuery(NamespacePath path, ListRequest request, ListContinuation token) {
     String namePrefix = request.getNamePrefix();
     String startAfter = KeyRange.selectGreater(request.getStartAfter(), token.getLastKey());
-    int digestBytes = request.getCachedDigests().size();
-    checkRequest(request.getLimit() >= 0, "limit must not be negative");
-    checkRequest(
-        namePrefix.length() <= NamespacePath.MAX_KEY_BYTES
-            && namePrefix.indexOf('/') < 0
-            && namePrefix.indexOf('\0') < 0,
-        "name_prefix must be at most "
-            + NamespacePath.MAX_KEY_BYTES
-            + " characters without NUL or '/'");
-    checkRequest(
-        startAfter.length() <= ListingBlock.MAX_TEXT_BYTES,
-        "start_after must be at most " + ListingBlock.MAX_TEXT_BYTES + " characters");
-    checkRequest(
-        digestBytes % ListingBlock.DIGEST_BYTES == 0
-            && digestBytes <= MAX_CACHED_DIGEST_COUNT * ListingBlock.DIGEST_BYTES,
-        "cached_digests must be the block_digests of an earlier reply");
+    ListingReplies.checkRequest(request);
     return new PageQuery(
         path,
         request.getRecursive(),
@@ -155,12 +136,6 @@ public final class ListingService {
         startAfter,
         request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit(),
         config.pageBytes());
-  }
-
-  private static void checkRequest(boolean condition, String message) {
-    if (!condition) {
-      throw new RequestException(ErrorCode.INVALID_ARGUMENT, message);
-    }
   }
 
   private CompletableFuture<Page> readFirstPage(PageQuery query, long timestamp, Caller caller) {
@@ -228,7 +203,8 @@ public final class ListingService {
 
   private CompletableFuture<Page> readNextPage(
       PageQuery query, long timestamp, long now, Caller caller) {
-    checkRequest(timestamp <= now, "continuation_token has a timestamp that was not issued");
+    ListingReplies.checkCondition(
+        timestamp <= now, "continuation_token has a timestamp that was not issued");
     // Readers that shared a first page hold equal tokens.
     return nextPages.joinRead(
         new SnapshotQuery(query, timestamp),

@@ -34,6 +34,18 @@ public record IndexedDirectory(
           0,
           List.of());
 
+  public static final IndexedDirectory HISTORY =
+      ROOT.resolveReserved(DirectoryIds.HISTORY_PARENT).resolveReserved(DirectoryIds.HISTORY);
+
+  /** Returns the next directory on the way to {@link NamespacePath#HISTORY}. */
+  private IndexedDirectory resolveReserved(long directoryId) {
+    return resolveChild(
+        NamespacePath.HISTORY.getAncestor(pathIds.size() + 1),
+        Entry.newBuilder()
+            .setDirectory(DirectoryEntry.newBuilder().setDirectoryId(directoryId))
+            .build());
+  }
+
   public long getId() {
     return entry.getDirectory().getDirectoryId();
   }

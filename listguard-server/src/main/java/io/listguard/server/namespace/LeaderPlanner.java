@@ -60,6 +60,8 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
             operation.getEpoch(),
             index.getPartitionCount()));
     transaction.requireUnmoved(position.parent().pathIds(), operation.getResolvedTimestamp());
+    // The sender has found that the path keeps no history.
+    HistoryTable.requireUnchanged(transaction, operation.getResolvedTimestamp());
     if (DirectoryIds.isBacked(slot.directoryId())) {
       // The sender has found it exclusive. Until its import, the store may have the name.
       ModeTable.requireUnchanged(transaction, operation.getResolvedTimestamp());

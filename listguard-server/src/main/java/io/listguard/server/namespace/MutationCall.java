@@ -117,6 +117,7 @@ final class MutationCall {
                 || isUsuallyRefused()
                 || isMarkerDelete()
                 || mayAdoptBeforeRefusal()
+                || request.hasUndelete()
                 || guard != null
             ? caughtUp
                 .thenCompose(unused -> index.takeTimestamp())
@@ -271,7 +272,7 @@ final class MutationCall {
   }
 
   private CompletableFuture<Response> sendOperation(Layout layout, long timestamp) {
-    var sender = new OperationSender(index, namespace.getPaths(), listener);
+    var sender = new OperationSender(index, namespace.getPaths(), namespace.getHistory(), listener);
     return Futures.recover(
             Futures.call(
                 () ->
@@ -313,12 +314,27 @@ final class MutationCall {
     Transaction transaction = index.beginTransaction();
     absences = absences.createForNextAttempt();
     CompletableFuture<Plan> plan =
-        new MutationPlanner(scheduler, namespace, listener, steps, transaction, timestamp, absences)
-            .plan(
-                operands,
-                caller,
-                guard == null ? null : new GuardChecker(namespace, guard, timestamp),
-                optimistic)
+        namespace
+            .getHistory()
+            .readTable(timestamp)
+            .thenApply(
+                table -> new HistoryPlanner(table, transaction, requestId, scheduler, timestamp))
+            .thenCompose(
+                history ->
+                    new MutationPlanner(
+                            scheduler,
+                            namespace,
+                            listener,
+                            steps,
+                            transaction,
+                            history,
+                            timestamp,
+                            absences)
+                        .plan(
+                            operands,
+                            caller,
+                            guard == null ? null : new GuardChecker(namespace, guard, timestamp),
+                            optimistic))
             .thenCompose(
                 response ->
                     new PathLengthCheck(namespace, timestamp)

@@ -24,6 +24,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ final class MutationPlanner {
 
   private final Scheduler scheduler;
   private final NamespaceListener listener;
+  private final NamespaceService namespace;
+  private final HistoryPlanner history;
   private final Index index;
   private final PathResolver paths;
   private final Transaction transaction;
@@ -58,9 +62,12 @@ final class MutationPlanner {
       NamespaceListener listener,
       List<MutationStep> steps,
       Transaction transaction,
+      HistoryPlanner history,
       long timestamp,
       ObservedAbsences absences) {
     this.scheduler = scheduler;
+    this.namespace = namespace;
+    this.history = history;
     this.listener = listener;
     this.index = namespace.getIndex();
     this.paths = namespace.getPaths();
@@ -99,6 +106,8 @@ final class MutationPlanner {
             unused -> {
               CompletableFuture<MutationResponse> planned =
                   Futures.call(() -> planWithParents(caller.principal()))
+                      .thenCompose(
+                          response -> history.finishPlan(response, directoryMoves.values(), paths))
                       .thenCompose(response -> checkProtection(caller, response))
                       .thenCompose(response -> checkGuard(guard).thenApply(checked -> response));
               return Futures.recover(
@@ -190,10 +199,20 @@ final class MutationPlanner {
         && step.request().getRemovedChildNamesCount() > 0) {
       return deleteEmptiedDirectory(inputs.getPosition(step.target().path()), step.request());
     }
+    if (steps.get(0) instanceof MutationStep.Undeletion step) {
+      return new UndeletePlanner(
+              namespace, this, inputs, history, transaction, step.request(), timestamp)
+          .plan()
+          .thenCompose(this::moveImports);
+    }
     deleteAndRename();
+    return moveImports(MutationResponse.getDefaultInstance());
+  }
+
+  private CompletableFuture<MutationResponse> moveImports(MutationResponse response) {
     return listener
         .moveImports(transaction, directoryMoves.values(), paths)
-        .thenApply(unused -> MutationResponse.getDefaultInstance());
+        .thenApply(unused -> response);
   }
 
   private CompletableFuture<MutationResponse> createFile(
@@ -252,7 +271,7 @@ final class MutationPlanner {
     }
   }
 
-  private IndexedDirectory addDirectory(Position position, long number, MarkerState state) {
+  IndexedDirectory addDirectory(Position position, long number, MarkerState state) {
     SlotKey slot = position.toSlotKey();
     long id = DirectoryIds.create(number, /* backed= */ false, transaction.getPartition(slot));
     PathResolver.putLink(transaction, id, slot);
@@ -266,7 +285,7 @@ final class MutationPlanner {
   }
 
   private void applyCreation(NamespaceChange.Created created) {
-    inputs.setEntry(created.position(), created.entry());
+    inputs.setEntry(created.position(), history.planCreation(created.position(), created.entry()));
     listener.recordChange(transaction, created);
     recordHiddenPrefix(created.position(), created.entry());
   }
@@ -366,6 +385,14 @@ final class MutationPlanner {
           /* recursive= */ false);
       remove(destination, existing, /* recursive= */ false, /* replaced= */ true);
     }
+    moveEntry(source, destination, entry, history.findHolders(source, entry));
+    String suffix = entry.hasDirectory() ? "/" : "";
+    sourceKeys.add(source.toPath().toKey() + suffix);
+    destinationKeys.add(destination.toPath().toKey() + suffix);
+  }
+
+  /** See {@link HistoryPlanner#planMove} for {@code holders}. */
+  void moveEntry(Position source, Position destination, Entry entry, NavigableSet<Long> holders) {
     Removal removal =
         listener
             .estimateStoreTime()
@@ -374,7 +401,12 @@ final class MutationPlanner {
       PathResolver.putLink(transaction, recordMove(entry), destination.toSlotKey());
       removedDirectories.add(source.toPath());
     }
-    Entry detached = listener.detachEntry(transaction, source.toSlotKey(), entry);
+    Entry detached =
+        history.planMove(
+            source,
+            destination,
+            listener.detachEntry(transaction, source.toSlotKey(), entry),
+            holders);
     Entry moved = markRenamed(source, destination, detached, removal.getLatestEpochSecond());
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);
@@ -388,9 +420,6 @@ final class MutationPlanner {
               new NamespaceChange.Moved(first.source(), destination, moved, first.removal()));
     }
     recordHiddenPrefix(destination, moved);
-    String suffix = entry.hasDirectory() ? "/" : "";
-    sourceKeys.add(source.toPath().toKey() + suffix);
-    destinationKeys.add(destination.toPath().toKey() + suffix);
   }
 
   /** Records which of the objects at the keys that {@code entry} leaves still belong to it. */
@@ -440,6 +469,7 @@ final class MutationPlanner {
   private Entry getExisting(Position position) {
     Entry entry = inputs.getEntry(position);
     if (entry == null) {
+      history.getTable().checkWritable(position.toPath());
       throw NamespaceErrors.create(ErrorCode.NOT_FOUND, position.toPath());
     }
     return entry;
@@ -466,16 +496,26 @@ final class MutationPlanner {
     }
     Removal.Kind kind =
         recursive ? Removal.Kind.SUBTREE : inputs.getEmptyRemovalKind(entry.getDirectory());
-    if (recursive) {
-      directWriters.recordSubtreeDelete();
-    }
-    PathResolver.deleteLink(transaction, recordMove(entry));
-    removedDirectories.add(position.toPath());
+
     applyRemoval(new NamespaceChange.Removed(position, entry, storeTime.toRemoval(kind), replaced));
   }
 
   private void applyRemoval(NamespaceChange.Removed removed) {
-    inputs.setTombstone(removed.position(), removed.removal());
+    Position position = removed.position();
+    Entry entry = removed.entry();
+    Optional<Position> retained = history.planRetention(removed);
+    if (retained.isPresent()) {
+      moveEntry(position, retained.get(), entry, history.findHolders(position, entry));
+      return;
+    }
+    if (entry.hasDirectory()) {
+      if (removed.removal().getKind() == Removal.Kind.SUBTREE) {
+        directWriters.recordSubtreeDelete();
+      }
+      PathResolver.deleteLink(transaction, recordMove(entry));
+      removedDirectories.add(position.toPath());
+    }
+    inputs.setTombstone(position, removed.removal());
     listener.recordChange(transaction, removed);
   }
 

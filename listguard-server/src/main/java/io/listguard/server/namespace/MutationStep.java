@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.MutationBatch;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.protocol.wire.Target;
+import io.listguard.protocol.wire.Undelete;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,13 @@ sealed interface MutationStep {
     }
   }
 
+  record Undeletion(MutationInputs.Operand topLevel, Undelete request) implements MutationStep {
+    @Override
+    public List<MutationInputs.Operand> getOperands() {
+      return List.of(topLevel);
+    }
+  }
+
   /** Returns at least one step, or throws a {@link RequestException} for an invalid request. */
   static List<MutationStep> parse(MutationRequest request) {
     List<MutationStep> steps = parseOperation(request);
@@ -83,6 +91,7 @@ sealed interface MutationStep {
       case RENAME -> List.of(parse(request.getRename()));
       case DELETE -> List.of(parse(request.getDelete(), /* inBatch= */ false));
       case BATCH -> parse(request.getBatch());
+      case UNDELETE -> List.of(parse(request.getUndelete()));
       case OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "The mutation has no operation");
     };
@@ -137,7 +146,22 @@ sealed interface MutationStep {
           ErrorCode.INVALID_ARGUMENT,
           "length " + file.getLength() + " does not fit object_key '" + file.getObjectKey() + "'");
     }
+    if (file.hasLineage()) {
+      throw new RequestException(ErrorCode.INVALID_ARGUMENT, "lineage must not be set");
+    }
     return new FileCreation(parseNew(create.getTarget(), false), create);
+  }
+
+  private static MutationStep parse(Undelete undelete) {
+    NamespacePath destination = NamespacePath.parse(undelete.getDestination());
+    MutationInputs.Operand topLevel = parseExisting(undelete.getTopLevel(), false);
+    if (NamespacePath.parse(undelete.getPath()).isRoot()
+        || !destination.startsWith(topLevel.path())) {
+      throw new RequestException(
+          ErrorCode.INVALID_ARGUMENT,
+          "An undelete needs a path below the root, and a destination under top_level");
+    }
+    return new Undeletion(topLevel, undelete);
   }
 
   private static MutationStep parse(CreateDirectory create) {

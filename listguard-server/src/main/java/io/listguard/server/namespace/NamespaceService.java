@@ -43,6 +43,7 @@ public final class NamespaceService {
   private final StoreView storeView;
   private final Overlay overlay;
   private final ProtectedPaths protectedPaths;
+  private final HistoryCache history;
   private final Map<BatchKey, RunningBatch> runningBatches = new ConcurrentHashMap<>();
   private final Map<SlotKey, CompletableFuture<Boolean>> runningAdoptions =
       new ConcurrentHashMap<>();
@@ -55,8 +56,10 @@ public final class NamespaceService {
     this.listener = listener;
     this.paths = new PathResolver(index);
     this.storeView = new StoreView(store, index, listener, StoreRecords.NO_CUTOFF);
-    this.overlay = new Overlay(index, paths, storeView, listener);
+    this.history = new HistoryCache(index);
+    this.overlay = new Overlay(index, paths, storeView, history, listener);
     this.protectedPaths = new ProtectedPaths(index, this);
+
     index.setOperationPlanner(new LeaderPlanner(scheduler, index, listener));
   }
 
@@ -225,7 +228,7 @@ public final class NamespaceService {
                     new MutationPlanner.Caller(principal, fromGateway, waiter),
                     conflictTimeout)
                 .run();
-    return request.hasBatch()
+    return request.hasBatch() || request.hasUndelete()
         ? joinOrStartBatch(new BatchKey(request.getRequestId(), principal), caller, call)
         : Futures.call(() -> call.apply(caller));
   }
@@ -264,6 +267,10 @@ public final class NamespaceService {
 
   public ProtectedPaths getProtectedPaths() {
     return protectedPaths;
+  }
+
+  public HistoryCache getHistory() {
+    return history;
   }
 
   public Index getIndex() {

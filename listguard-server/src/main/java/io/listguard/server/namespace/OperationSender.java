@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
  * Prepares a create or delete of one file for {@link LeaderPlanner}. It makes the checks that may
  * need a read, of the path and the upload lease, whose results this node has usually cached.
  */
-record OperationSender(Index index, PathResolver paths, NamespaceListener listener) {
+record OperationSender(
+    Index index, PathResolver paths, HistoryCache history, NamespaceListener listener) {
   /** An operation, and the partition of its slot. */
   record Routed(int partition, SlotOperation operation) {}
 
@@ -39,6 +40,21 @@ record OperationSender(Index index, PathResolver paths, NamespaceListener listen
    * be logged in another shard than that of {@code layout}.
    */
   CompletableFuture<Optional<Routed>> prepareOperation(
+      MutationRequest request,
+      MutationInputs.Operand target,
+      String principal,
+      long timestamp,
+      Layout layout) {
+    return history
+        .readTable(timestamp)
+        .thenCompose(
+            table ->
+                table.coversFile(target.path())
+                    ? completedFuture(Optional.empty())
+                    : routeUnlessShared(request, target, principal, timestamp, layout));
+  }
+
+  private CompletableFuture<Optional<Routed>> routeUnlessShared(
       MutationRequest request,
       MutationInputs.Operand target,
       String principal,

@@ -20,6 +20,7 @@ import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Removal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,11 +44,18 @@ public final class Overlay {
   private static final String FENCE_NAME = ".";
 
   private final Index index;
+  private final HistoryCache history;
   private final PathResolver paths;
   private final StoreView store;
   private final NamespaceListener listener;
 
-  Overlay(Index index, PathResolver paths, StoreView store, NamespaceListener listener) {
+  Overlay(
+      Index index,
+      PathResolver paths,
+      StoreView store,
+      HistoryCache history,
+      NamespaceListener listener) {
+    this.history = history;
     this.index = index;
     this.paths = paths;
     this.store = store;
@@ -141,13 +149,14 @@ public final class Overlay {
     int directoryCount = (int) children.values().stream().filter(Entry::hasDirectory).count();
     return index
         .allocateNumbers(directoryCount)
-        .thenApply(
-            firstNumber -> {
+        .thenCombine(
+            history.prepareImport(transaction, () -> findStoreParent(children.values())),
+            (firstNumber, markImported) -> {
               List<Entry> adopted = new ArrayList<>();
               long number = firstNumber;
               for (Map.Entry<String, Entry> child : children.entrySet()) {
                 var slot = new SlotKey(directoryId, child.getKey());
-                Entry entry = child.getValue();
+                Entry entry = markImported.apply(child.getValue());
                 if (entry.hasDirectory()) {
                   long id =
                       DirectoryIds.create(
@@ -166,6 +175,19 @@ public final class Overlay {
               }
               return adopted;
             });
+  }
+
+  /** Returns the path that the keys of {@code siblings} have as their parent. */
+  private static NamespacePath findStoreParent(Collection<Entry> siblings) {
+    return siblings.stream()
+        .findFirst()
+        .map(
+            entry ->
+                entry.hasFile()
+                    ? entry.getFile().getObjectKey()
+                    : entry.getDirectory().getBackingPrefix())
+        .map(key -> NamespacePath.parseInternal("/" + key).getParent())
+        .orElse(NamespacePath.ROOT);
   }
 
   /** Adopts {@code children} of a directory resolved at {@code since}, in their own transaction. */

@@ -160,6 +160,11 @@ public final class PathResolver {
     Walk(NamespacePath path, long timestamp) {
       this.path = path;
       this.timestamp = timestamp;
+      if (path.startsWith(NamespacePath.HISTORY)) {
+        entry = IndexedDirectory.HISTORY.entry();
+        pathIds.addAll(IndexedDirectory.HISTORY.pathIds());
+        pathEntries.addAll(IndexedDirectory.HISTORY.pathEntries());
+      }
     }
 
     CompletableFuture<Location> advance() {
@@ -224,7 +229,8 @@ public final class PathResolver {
     return readLinks(directoryId, timestamp)
         .thenCompose(
             links -> {
-              if (getTopmostId(directoryId, links) != DirectoryIds.ROOT) {
+              NamespacePath path = findRootPath(getTopmostId(directoryId, links));
+              if (path == null) {
                 // Links are not versioned. Nothing moves under a deleted directory, so a second
                 // read that
                 // finds the same links proves that they were in place when it was deleted.
@@ -239,7 +245,7 @@ public final class PathResolver {
                           return Optional.empty();
                         });
               }
-              NamespacePath path = NamespacePath.ROOT;
+
               for (ParentLink link : Lists.reverse(links)) {
                 path = path.resolve(link.getName());
               }
@@ -255,13 +261,20 @@ public final class PathResolver {
             });
   }
 
-  /** Follows parent links up to the root or to a deleted directory. */
+  /** Returns the path of a directory that exists without an entry and a parent link. */
+  public static @Nullable NamespacePath findRootPath(long directoryId) {
+    return directoryId == DirectoryIds.ROOT
+        ? NamespacePath.ROOT
+        : directoryId == DirectoryIds.HISTORY ? NamespacePath.HISTORY : null;
+  }
+
+  /** Follows parent links up to a root or to a deleted directory. */
   private CompletableFuture<List<ParentLink>> readLinks(long directoryId, long timestamp) {
     List<ParentLink> links = new ArrayList<>();
     return Futures.repeatWhile(
             () -> {
               long id = getTopmostId(directoryId, links);
-              if (id == DirectoryIds.ROOT) {
+              if (findRootPath(id) != null) {
                 return CompletableFuture.completedFuture(false);
               }
               return index

@@ -31,7 +31,7 @@ record SharedRemoval(
     Duration replyTimeout) {
   CompletableFuture<MutationResponse> finishCall(MutationResponse response) {
     long commitNanos = scheduler.nanoTime();
-    return copySources(response.getCreatedParentId())
+    return copySources(response)
         .thenCompose(
             renameSecond ->
                 deleteObjects(response)
@@ -67,7 +67,30 @@ record SharedRemoval(
     return replyTimeout.minusNanos(scheduler.nanoTime() - startNanos);
   }
 
-  private CompletableFuture<Long> copySources(long createdParentId) {
+  /** A delete that was not retained has no entry at that destination, so nothing is copied. */
+  private Rename toRetainingRename(Delete delete) {
+    String name =
+        HistoryRows.getItemName(
+            request.getRequestId(),
+            NamespacePath.parse(delete.getTarget().getPath()),
+            /* replacementNumber= */ 0);
+    Rename.Builder rename = Rename.newBuilder().setSource(delete.getTarget());
+    rename
+        .getDestinationBuilder()
+        .setPath(NamespacePath.HISTORY.resolve(name).toString())
+        .getParentBuilder()
+        .setDirectoryId(DirectoryIds.HISTORY);
+    return rename.build();
+  }
+
+  private CompletableFuture<Long> copySources(MutationResponse response) {
+    if (response.getRetainedDelete()) {
+      return listener.finishRenames(
+          Stream.concat(getDeletes().stream().map(this::toRetainingRename), getRenames().stream())
+              .toList(),
+          getRemainingTime());
+    }
+    long createdParentId = response.getCreatedParentId();
     if (createdParentId != 0) {
       Rename.Builder rename = request.getRename().toBuilder();
       rename.getDestinationBuilder().getParentBuilder().setDirectoryId(createdParentId);

@@ -31,6 +31,7 @@ import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.Lineages;
 import io.listguard.server.namespace.NamespaceChange;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.ownership.BucketOwnership;
@@ -242,7 +243,7 @@ public final class BackupSupport {
 
   private Entry writeSlot(
       Transaction transaction, SlotKey key, BackupSlot slot, long directoryNumber) {
-    Entry restored = slot.getEntry();
+    Entry restored = Lineages.clearLineage(slot.getEntry());
     Entry.Builder entry = restored.toBuilder();
     if (restored.hasDirectory()) {
       boolean backed = !restored.getDirectory().getBackingPrefix().isEmpty();

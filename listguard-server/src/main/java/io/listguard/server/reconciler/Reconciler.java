@@ -36,6 +36,8 @@ import io.listguard.server.bucket.rows.SubtreeViewReader;
 import io.listguard.server.bucket.write.ClaimSender;
 import io.listguard.server.bucket.write.ObjectWriter;
 import io.listguard.server.bucket.write.TagCountProbe;
+import io.listguard.server.history.HistoryService;
+import io.listguard.server.history.HistorySweeper;
 import io.listguard.server.importer.DirectChanges;
 import io.listguard.server.importer.FallbackFinder;
 import io.listguard.server.importer.FirstUseImporter;
@@ -135,6 +137,7 @@ public final class Reconciler implements AutoCloseable {
   private final BacklogCounter backlogCounter;
   private final Importer importer;
   private final ModeEditor modeEditor;
+  private final HistorySweeper historySweeper;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /**
@@ -235,6 +238,7 @@ public final class Reconciler implements AutoCloseable {
             directChanges,
             listener.modes);
     modeEditor = new ModeEditor(config, namespace, listener.modes, clock);
+    historySweeper = new HistorySweeper(namespace, listener, rowFinder, clock);
   }
 
   public void start() {
@@ -379,6 +383,7 @@ public final class Reconciler implements AutoCloseable {
     handlers.put(WorkQueue.CLAIMS, claims::resolveClaims);
     handlers.put(WorkQueue.RELEASED_OBJECTS, deleteReleased);
     handlers.put(WorkQueue.UPLOAD_LEASES, staging::revokeLeases);
+    periodic.startHistorySweeps(historySweeper);
     periodic.start(
         handlers,
         staging,
@@ -488,6 +493,7 @@ public final class Reconciler implements AutoCloseable {
         .addAllCallerWaits(
             listener.waits.listWaits(
                 path -> modes.getMode(path, clock.estimateTime()) == DirectoryMode.EXCLUSIVE));
+    historySweeper.fillStatus(status.getReconcilerBuilder());
     ownership.fillStatus(status);
   }
 
@@ -574,6 +580,10 @@ public final class Reconciler implements AutoCloseable {
           modeEditor
               .listRules(NamespacePath.parse(request.getListModeRules()))
               .thenApply(response::setModeRules);
+      case HISTORY ->
+          new HistoryService(namespace, rowFinder, clock)
+              .handleRequest(request.getHistory())
+              .thenApply(response::setHistory);
       case CHECK -> pageChecker.checkPage(request.getCheck()).thenApply(response::setCheck);
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "OverlayRequest has no body");

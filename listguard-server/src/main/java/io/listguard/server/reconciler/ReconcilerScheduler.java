@@ -16,6 +16,7 @@ import io.listguard.server.bucket.read.HiddenObjectRegistry;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowFinder;
+import io.listguard.server.history.HistorySweeper;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.ownership.BucketOwnership;
@@ -101,6 +102,14 @@ record ReconcilerScheduler(
             leadsPartition(sweepingPartition) && ownership.isRecentlyVerified()
                 ? staging.sweepAbandoned()
                 : completedFuture(null));
+  }
+
+  void startHistorySweeps(HistorySweeper sweeper) {
+    runPeriodically(
+        config.lagBound(),
+        () ->
+            sweeper.sweepPartitions(
+                rowKeys.getPartitions().stream().filter(this::leadsPartition).toList()));
   }
 
   /** Starts the work that reads the store and changes nothing in it. */

@@ -6,6 +6,7 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.GatewayRequest;
 import io.listguard.protocol.wire.Grant;
+import io.listguard.protocol.wire.HistoryRequest;
 import io.listguard.protocol.wire.MutationGuard;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.PageEnd;
@@ -118,6 +119,10 @@ public final class Rights {
                 FIND_FALLBACK ->
                 Right.RIGHT_READ;
             case UPLOAD_LEASE, DELETE_UNLISTED, GET_STORE_TIME -> Right.RIGHT_WRITE;
+            case HISTORY ->
+                isHistoryChange(request.getOverlay().getHistory())
+                    ? Right.RIGHT_ADMIN
+                    : Right.RIGHT_READ;
             case CHECK ->
                 request.getOverlay().getCheck().getSkipsEntries()
                         && request.getOverlay().getCheck().getFindingsToRepairCount() == 0
@@ -126,6 +131,13 @@ public final class Rights {
             default -> Right.RIGHT_ADMIN;
           };
       case BACKUP, BODY_NOT_SET -> Right.RIGHT_ADMIN;
+    };
+  }
+
+  public static boolean isHistoryChange(HistoryRequest request) {
+    return switch (request.getOperationCase()) {
+      case SET_KEEP_SECONDS, CREATE_SNAPSHOT, DELETE_SNAPSHOT -> true;
+      case LIST_RULES, LIST_REMOVALS, OPERATION_NOT_SET -> false;
     };
   }
 
@@ -160,6 +172,7 @@ public final class Rights {
                 case GET_HIDDEN_OBJECTS -> request.getOverlay().getGetHiddenObjects();
                 case DELETE_UNLISTED -> request.getOverlay().getDeleteUnlisted().getPath();
                 case GET_STORE_TIME -> request.getOverlay().getGetStoreTime();
+                case HISTORY -> request.getOverlay().getHistory().getPath();
                 default -> "/";
               });
       case ADMIN ->
@@ -226,6 +239,9 @@ public final class Rights {
           Stream.concat(
               mutation.getBatch().getDeletesList().stream().map(delete -> delete.getTarget()),
               mutation.getBatch().getRenamesList().stream().flatMap(Rights::getTargets));
+      case UNDELETE ->
+          Stream.of(mutation.getUndelete().getPath(), mutation.getUndelete().getDestination())
+              .map(path -> Target.newBuilder().setPath(path).build());
       case OPERATION_NOT_SET -> Stream.empty();
     };
   }

@@ -14,6 +14,8 @@ public record Violation(Kind kind, String message) {
     /** A table's rows are not those of its committed jobs. */
     WRONG_ROWS,
     RESTORE_DIFFERS,
+    /** A snapshot, an undelete or an expiry differs from a plain model of the namespace. */
+    HISTORY_DIFFERS,
     REPLICAS_DIFFER,
     /** A partition's blocks and pending writes differ from a plain model of its slots. */
     STORED_SLOTS_DIFFER,

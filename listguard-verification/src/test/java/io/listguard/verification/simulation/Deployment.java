@@ -197,6 +197,9 @@ final class Deployment {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
+          if (method.getName().equals("addDefaultEncryption")) {
+            return arguments[0];
+          }
           Object target = arguments == null ? "" : arguments[0];
           String key =
               target instanceof ListRequest listing

@@ -59,6 +59,7 @@ final class OutcomeResolver {
           case CREATE_DIRECTORY -> request.getCreateDirectory().getTarget();
           case RENAME -> request.getRename().getSource();
           case DELETE -> request.getDelete().getTarget();
+          case UNDELETE -> request.getUndelete().getTopLevel();
           default ->
               batch.getDeletesCount() > 0
                   ? batch.getDeletes(0).getTarget()

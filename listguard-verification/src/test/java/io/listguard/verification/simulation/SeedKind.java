@@ -12,8 +12,11 @@ enum SeedKind {
    */
   static final long FIRST_MODE_SEED = 3_000_000_000L;
 
+  /** From this seed on, every run is a {@link HistorySimulation}. */
+  static final long FIRST_HISTORY_SEED = 6_000_000_000L;
+
   static SeedKind selectKind(long seed) {
-    return values()[Math.floorMod(seed, values().length)];
+    return seed >= FIRST_HISTORY_SEED ? RANDOM : values()[Math.floorMod(seed, values().length)];
   }
 
   static long getIndexInKind(long seed) {

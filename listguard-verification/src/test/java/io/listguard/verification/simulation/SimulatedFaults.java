@@ -47,6 +47,7 @@ final class SimulatedFaults {
   private final List<AvailabilityChecker.Outage> outages = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private long lastEndNanos;
+  private boolean clockJumps = true;
 
   SimulatedFaults(Deployment deployment, Workload workload, Parameters parameters) {
     this.deployment = deployment;
@@ -63,6 +64,10 @@ final class SimulatedFaults {
     return outages;
   }
 
+  void setClockJumps(boolean enabled) {
+    clockJumps = enabled;
+  }
+
   List<String> getEvents() {
     return events;
   }
@@ -77,7 +82,9 @@ final class SimulatedFaults {
     forEachNode(
         node ->
             node.setWallClockOffset(
-                Duration.ofSeconds(Parameters.drawOne(random, 0, 0, -60, 60, -86_400, 86_400))));
+                clockJumps
+                    ? Duration.ofSeconds(Parameters.drawOne(random, 0, 0, -60, 60, -86_400, 86_400))
+                    : Duration.ZERO));
     while (random.nextInt(100) < parameters.faultPercent()) {
       world.runFor(Parameters.drawDuration(random, 10, 50, 2000));
       injectFault(

@@ -85,6 +85,9 @@ final class Simulation {
   static Report runSeed(long seed, UnaryOperator<Parameters> adjuster) {
     var world = new SimulatedScheduler(seed);
     Parameters parameters = adjuster.apply(Parameters.drawParameters(world.getRandom(), seed));
+    if (seed >= SeedKind.FIRST_HISTORY_SEED) {
+      return new HistorySimulation(world, parameters).run(seed);
+    }
     if (parameters.profile() == Parameters.Profile.DIRECT_WRITERS) {
       return new DirectWriterSimulation(world, parameters).run(seed);
     }

@@ -15,6 +15,7 @@ class SimulationTest {
   private static final int SEED_COUNT = 450;
   private static final long FAULT_FREE_SEED_COUNT = 100;
   private static final long MODE_SEED_COUNT = 50;
+  private static final long HISTORY_SEED_COUNT = 30;
 
   @Test
   void fixedSeedsKeepEveryGuarantee() {
@@ -99,6 +100,26 @@ class SimulationTest {
   @Test
   void directWritersWithModeChangesAndWithoutFaultsKeepEveryGuarantee() {
     checkModeSeeds(Parameters::withoutFaults, "with --no-faults");
+  }
+
+  @Test
+  void snapshotsAndUndeletesMatchTheirModel() {
+    List<Simulation.Report> reports =
+        LongStream.range(0, HISTORY_SEED_COUNT)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(SeedKind.FIRST_HISTORY_SEED + index))
+            .toList();
+
+    assertThat(describeFailures(reports)).isEmpty();
+    for (String name :
+        List.of("put", "delete", "replace", "undelete", "snapshots", "snapshot_reads")) {
+      assertThat(
+              reports.stream()
+                  .mapToLong(report -> report.counts().getOrDefault("history." + name, 0L))
+                  .sum())
+          .as(name)
+          .isGreaterThan(HISTORY_SEED_COUNT);
+    }
   }
 
   /** The store hides a copy that was written again (12358), or lags past its bound (the others). */

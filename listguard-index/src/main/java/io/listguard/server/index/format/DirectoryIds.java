@@ -22,6 +22,15 @@ public final class DirectoryIds {
   /** No directory has this id. A move of it announces a change of the directory modes. */
   public static final long MODE_RULES = 110;
 
+  /** No directory has this id. A move of it announces a change of a retention or a snapshot. */
+  public static final long HISTORY_RULES = 150;
+
+  /** The directory of the retained entries. It has no entry, so no listing reaches it. */
+  public static final long HISTORY = create(1L << 50, /* backed= */ false, /* linkPartition= */ 0);
+
+  /** Stands for the parent of {@link #HISTORY} in paths. It has no slots. */
+  public static final long HISTORY_PARENT = HISTORY + 2 * BACKED_BIT;
+
   /**
    * No directory has an id from this one to {@link #MAX_PARTITION_COUNT}. The history of those ids
    * holds the puts and deletes that may have changed no entry.

@@ -63,6 +63,14 @@ public enum Table {
   PROTECTED_PATHS(70),
   /** Partition 0: one ModeRules. */
   MODE_RULES(110),
+  /** Partition 0: one HistoryRules. */
+  HISTORY_RULES(115),
+  /** (prefix of the removed path, timestamp, name) to RemovedItem. */
+  REMOVED_ITEM(116),
+  /** (directory id, name, generation) to DepartedEntry, in the id's link partition. */
+  DEPARTED_ENTRY(117),
+  /** File id to FileLocation. */
+  FILE_LOCATION(118),
   /** The sequence number up to which the partition's log has its deferred prepares. */
   LOGGED_SEQUENCE(30),
   /** Partition 0: exists from before the cluster writes its ownership object. */

@@ -12,7 +12,6 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
-import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
@@ -121,9 +120,8 @@ public final class DirectoryViewReader {
   }
 
   private @Nullable NamespacePath findLastPath(long directoryId) {
-    return directoryId == DirectoryIds.ROOT
-        ? NamespacePath.ROOT
-        : lastPaths.getIfPresent(directoryId);
+    NamespacePath rootPath = PathResolver.findRootPath(directoryId);
+    return rootPath != null ? rootPath : lastPaths.getIfPresent(directoryId);
   }
 
   private CompletableFuture<Optional<ParentLink>> readLink(long directoryId) {

@@ -45,7 +45,7 @@ public record SubtreeViewReader(NamespaceService namespace) {
             timestamp ->
                 namespace
                     .getPaths()
-                    .locate(NamespacePath.parse("/" + rootPrefix), timestamp)
+                    .locate(NamespacePath.parseInternal("/" + rootPrefix), timestamp)
                     .thenCompose(
                         root ->
                             root instanceof Location.Directory found

@@ -111,7 +111,8 @@ public record FallbackRetention(
     if (ownedKeys.isEmpty()) {
       return completedFuture(remainingKeys);
     }
-    NamespacePath parent = NamespacePath.parse("/" + ownedKeys.iterator().next()).getParent();
+    NamespacePath parent =
+        NamespacePath.parseInternal("/" + ownedKeys.iterator().next()).getParent();
     List<String> names = ownedKeys.stream().map(ReconcilerKeys::getLastName).toList();
     return namespace
         .getIndex()

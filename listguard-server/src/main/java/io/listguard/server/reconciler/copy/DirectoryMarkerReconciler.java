@@ -39,6 +39,7 @@ import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.NamespaceService;
+import io.listguard.server.namespace.PathResolver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +144,8 @@ public final class DirectoryMarkerReconciler {
   }
 
   private CompletableFuture<Boolean> needsMarker(DirectoryView view) {
-    if (view.prefix().isEmpty() || view.slots().values().stream().anyMatch(Slot::hasEntry)) {
+    if (PathResolver.findRootPath(view.directory().getId()) != null
+        || view.slots().values().stream().anyMatch(Slot::hasEntry)) {
       return completedFuture(false);
     }
     return namespace.getOverlay().isEmpty(view.directory(), view.timestamp());

@@ -181,7 +181,9 @@ public record RenamedSourceCopier(
     CompletableFuture<Void> visitDestinations(long directoryId, Collection<Rename> renames) {
       List<String> names =
           renames.stream()
-              .map(rename -> NamespacePath.parse(rename.getDestination().getPath()).getName())
+              .map(
+                  rename ->
+                      NamespacePath.parseInternal(rename.getDestination().getPath()).getName())
               .toList();
       return views
           .readDirectory(directoryId, names)

@@ -1,0 +1,290 @@
+package io.listguard.verification.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.listguard.client.Batch;
+import io.listguard.client.CreateOptions;
+import io.listguard.client.DeleteMode;
+import io.listguard.client.HistoryClient;
+import io.listguard.client.ListGuardClient;
+import io.listguard.client.ListGuardException;
+import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Futures;
+import io.listguard.common.Settings;
+import io.listguard.common.SimulatedScheduler;
+import io.listguard.protocol.JobDirectories;
+import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.RemovedItem;
+import io.listguard.server.testing.TestBucket;
+import io.listguard.simulator.SimulatorSettings;
+import io.listguard.verification.history.History;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The cases of retention and snapshots that {@link HistorySimulation} does not draw. */
+class RetainedHistoryTest {
+  private static final Duration LAG = Duration.ofSeconds(4);
+  private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
+  private static final Duration KEEP = Duration.ofMinutes(3);
+
+  private final SimulatedScheduler world = new SimulatedScheduler(0);
+  private final TestBucket bucket = new TestBucket(world, LAG, LONGEST_REQUEST, request -> {});
+  private final Deployment deployment =
+      new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS);
+  private final ListGuardClient client =
+      deployment.startClient(0, /* singleNode= */ false, Duration.ofSeconds(60)).api();
+  private final HistoryClient history = client.getHistoryClient();
+  private final Inspector inspector = new Inspector(world, client, new History(world::nanoTime));
+
+  RetainedHistoryTest() {
+    world.runFor(LAG.multipliedBy(2));
+  }
+
+  private void putFile(String path, String content) {
+    world.await(client.createDirectoriesAsync(HistoryModel.getParent(path)));
+    world.await(client.putAsync(path, content.getBytes(UTF_8), CreateOptions.OVERWRITE));
+  }
+
+  private void delete(String path) {
+    world.await(client.deleteAsync(path, DeleteMode.RECURSIVE));
+  }
+
+  private String readFile(String path) {
+    return new String(world.await(client.getAsync(path)), UTF_8);
+  }
+
+  private List<String> listKeys(String path, ListOptions options) {
+    return world.await(client.listAsync(path, options)).stream().map(ListingEntry::toKey).toList();
+  }
+
+  private void createSnapshot(String path, String name) {
+    world.await(history.createSnapshotAsync(path, name, Duration.ZERO));
+  }
+
+  private List<String> listRemovedPaths() {
+    return Lists.transform(
+        world.await(history.listRemovalsAsync("/", ByteString.EMPTY)).getRemovalsList(),
+        RemovedItem::getPath);
+  }
+
+  private Collection<String> readRetainedObjects() {
+    return Maps.filterKeys(
+            bucket.getContents(), key -> key.startsWith(NamespacePath.HISTORY.toPrefix()))
+        .values();
+  }
+
+  private void assertRefused(CompletableFuture<?> call, ErrorCode code, String messagePart) {
+    ListGuardException refusal = world.await(HistorySimulation.findFailure(call)).orElseThrow();
+    assertThat(refusal.getCode()).as(refusal.getMessage()).isEqualTo(code);
+    assertThat(refusal).hasMessageContaining(messagePart);
+  }
+
+  private void awaitSweeps() {
+    world.runFor(LAG.multipliedBy(4));
+    inspector.awaitConvergence();
+  }
+
+  @Test
+  void removalLastsForItsRetentionAndNoLonger() {
+    List.of("/t/d/f", "/t/exempt/f", "/other/f").forEach(path -> putFile(path, path));
+    world.await(history.setRetentionAsync("/t", KEEP));
+    world.await(history.setRetentionAsync("/t/exempt", Duration.ZERO));
+    inspector.awaitConvergence();
+
+    List.of("/t/d", "/t/exempt/f", "/other/f").forEach(this::delete);
+    long endNanos = world.nanoTime() + KEEP.toNanos();
+    assertThat(listRemovedPaths()).containsExactly("/t/d");
+    world.runFor(Duration.ofNanos(endNanos - world.nanoTime()).minusSeconds(2));
+    assertThat(listRemovedPaths()).containsExactly("/t/d");
+    assertThat(readRetainedObjects()).containsExactly("/t/d/f");
+    assertThat(bucket.getContents()).doesNotContainKey("t/d/f");
+
+    awaitSweeps();
+    assertThat(readRetainedObjects()).isEmpty();
+    assertRefused(history.undeleteAsync("/t/d", "/t/d", null), ErrorCode.NOT_FOUND, "/t/d");
+  }
+
+  @Test
+  void expiredSnapshotFreesItsBytes() {
+    putFile("/t/f", "old");
+    world.await(history.createSnapshotAsync("/t", "s", KEEP));
+    putFile("/t/f", "new");
+    world.runFor(KEEP.minusSeconds(10));
+    assertThat(readFile("/t/.snapshot/s/f")).isEqualTo("old");
+
+    world.runFor(Duration.ofSeconds(20));
+    awaitSweeps();
+    assertThat(world.await(client.existsAsync("/t/.snapshot"))).isFalse();
+    assertThat(readRetainedObjects()).isEmpty();
+  }
+
+  @Test
+  void snapshotKeepsOnlyTheReplacedTableThatItHas() {
+    putFile("/t/d/f", "0");
+    createSnapshot("/t", "s");
+    for (int version = 1; version <= 3; version++) {
+      putFile("/staged/d/f", String.valueOf(version));
+      world.await(
+          client.applyAsync(
+              new Batch().delete("/t", DeleteMode.RECURSIVE).rename("/staged", "/t", false)));
+    }
+    awaitSweeps();
+    awaitSweeps();
+
+    assertThat(readRetainedObjects()).containsExactly("0");
+    assertThat(readFile("/t/.snapshot/s/d/f")).isEqualTo("0");
+  }
+
+  @Test
+  void snapshotFollowsItsFilesToManyOtherDirectories() {
+    List<String> names = IntStream.range(10, 40).mapToObj(String::valueOf).toList();
+    names.forEach(name -> putFile("/w/t/" + name, name));
+    createSnapshot("/w/t", "s");
+    for (String name : names) {
+      world.await(client.createDirectoryAsync("/w/" + name));
+      world.await(client.renameAsync("/w/t/" + name, "/w/" + name + "/f"));
+    }
+    names.forEach(name -> delete("/w/" + name));
+    awaitSweeps();
+    awaitSweeps();
+
+    assertThat(Lists.transform(names, name -> readFile("/w/t/.snapshot/s/" + name)))
+        .isEqualTo(names);
+  }
+
+  @Test
+  void largeDirectoryOfASnapshotIsListedInKeyOrder() {
+    List<String> names =
+        IntStream.range(0, 2500)
+            .mapToObj(number -> "%d%s".formatted(number / 2, number % 2 == 0 ? "" : "-f"))
+            .toList();
+    world.await(client.createDirectoryAsync("/t"));
+    world.await(
+        Futures.runAll(
+            names,
+            name ->
+                name.endsWith("f")
+                    ? client
+                        .putAsync("/t/" + name, new byte[0], CreateOptions.OVERWRITE)
+                        .thenRun(() -> {})
+                    : client.createDirectoryAsync("/t/" + name)));
+    List<String> expected = listKeys("/t", ListOptions.CHILDREN);
+    createSnapshot("/t", "s");
+    var batch = new Batch();
+    names.subList(0, 2300).forEach(name -> batch.delete("/t/" + name, DeleteMode.RECURSIVE));
+    world.await(client.applyAsync(batch));
+
+    assertThat(expected).hasSameSizeAs(names);
+    assertThat(listKeys("/t/.snapshot/s", ListOptions.RECURSIVE)).isEqualTo(expected);
+    assertThat(listKeys("/t/.snapshot/s", ListOptions.CHILDREN.withPageSize(97)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void snapshotsAreReadOnlyAndHideNoEntry() {
+    putFile("/t/f", "f");
+    putFile("/u/.snapshot/f", "ordinary");
+    createSnapshot("/t", "s");
+
+    assertThat(listKeys("/t/.snapshot", ListOptions.RECURSIVE)).containsExactly("s/", "s/f");
+    assertThat(readFile("/u/.snapshot/f")).isEqualTo("ordinary");
+    assertRefused(
+        history.createSnapshotAsync("/t", "s", Duration.ZERO), ErrorCode.ALREADY_EXISTS, "'s'");
+    assertRefused(
+        history.createSnapshotAsync("/u", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "listguard mv");
+    assertRefused(
+        client.createDirectoriesAsync("/t/.snapshot/s/d"),
+        ErrorCode.PERMISSION_DENIED,
+        "read-only");
+    assertRefused(
+        client.deleteAsync("/t/.snapshot/s/f", DeleteMode.FILE),
+        ErrorCode.PERMISSION_DENIED,
+        "read-only");
+    assertRefused(
+        client.deleteAsync("/t/.snapshot", DeleteMode.RECURSIVE),
+        ErrorCode.PERMISSION_DENIED,
+        "read-only");
+    assertRefused(
+        client.renameAsync("/u/.snapshot", "/t/.snapshot"),
+        ErrorCode.PERMISSION_DENIED,
+        "read-only");
+    assertRefused(
+        client.applyAsync(new Batch().delete("/t", DeleteMode.RECURSIVE).rename("/u", "/t", false)),
+        ErrorCode.PERMISSION_DENIED,
+        "would hide");
+    assertRefused(
+        client.listAsync(NamespacePath.HISTORY.toString()), ErrorCode.INVALID_ARGUMENT, "reserved");
+  }
+
+  @Test
+  void snapshotListsNoStagedFile() {
+    String job = JobDirectories.formatName("t", "job");
+    putFile("/w/" + job + "/_0/f", "staged");
+    createSnapshot("/w", "s");
+
+    assertThat(listKeys("/w/.snapshot/s", ListOptions.RECURSIVE))
+        .containsExactly(job + "/", job + "/_0/");
+  }
+
+  @Test
+  void snapshotNeedsAnImportAndOmitsLaterOnes() {
+    bucket.putObject("shared/f", "f");
+    world.runFor(LAG.multipliedBy(2));
+    world.await(client.createDirectoryAsync("/t"));
+    assertRefused(
+        history.createSnapshotAsync("/shared", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "listguard import /shared");
+
+    inspector.startImport();
+    inspector.awaitConvergence();
+    createSnapshot("/shared", "s");
+    bucket.putObject("shared/late", "late");
+    bucket.putObject("shared/d/late", "late");
+    world.runFor(LAG.multipliedBy(2));
+    inspector.startImport();
+    inspector.awaitConvergence();
+
+    assertThat(listKeys("/shared", ListOptions.RECURSIVE)).contains("late", "d/late");
+    assertThat(listKeys("/shared/.snapshot/s", ListOptions.RECURSIVE)).containsExactly("f");
+  }
+
+  @Test
+  void snapshotOmitsTheEarlierWritesThatItsDirectoryGetsLater() {
+    bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    bucket.putObject("t/d/early", "early");
+    world.await(client.createDirectoryAsync("/t"));
+    createSnapshot("/t", "s");
+    inspector.awaitConvergence();
+
+    assertThat(listKeys("/t", ListOptions.RECURSIVE)).containsExactly("d/", "d/early");
+    assertThat(listKeys("/t/.snapshot/s", ListOptions.RECURSIVE)).isEmpty();
+  }
+
+  @Test
+  void retainedObjectOutlastsAProducersNextWriteOfItsKey() {
+    bucket.putObject("shared/f", "first");
+    world.runFor(LAG.multipliedBy(2));
+    world.await(history.setRetentionAsync("/shared", KEEP));
+    delete("/shared/f");
+    bucket.putObject("shared/f", "second");
+    inspector.awaitConvergence();
+
+    world.await(history.undeleteAsync("/shared/f", "/shared/g", null));
+    assertThat(readFile("/shared/g")).isEqualTo("first");
+    assertThat(readFile("/shared/f")).isEqualTo("second");
+  }
+}
