@@ -30,21 +30,27 @@ final class BackupCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "DESTINATION must be a local directory or `bucket:`, got " + destination);
     }
-    Path directory = Path.of(toBucket ? System.getProperty("java.io.tmpdir") : destination);
-    DurableFiles.createDirectories(directory);
     String name = BucketBackups.formatName(Instant.now());
+    try (var connection = new ClientBackupConnection(client)) {
+      if (toBucket) {
+        long entryCount = new BucketBackups(connection).writeBackup(name);
+        connection.reportProgress("Saved " + entryCount + " entries");
+        output.printLine(BucketBackups.SCHEME + name);
+      } else {
+        output.printLine(writeFile(connection, name).toString());
+      }
+    }
+  }
+
+  private Path writeFile(ClientBackupConnection connection, String name) throws IOException {
+    Path directory = Path.of(destination);
+    DurableFiles.createDirectories(directory);
     Path partial = Files.createTempFile(directory, ".listguard-", ".partial");
     partial.toFile().deleteOnExit();
-    try (var connection = new ClientBackupConnection(client)) {
-      long entryCount = BackupWriter.writeBackup(connection, partial);
-      long byteCount = Files.size(partial);
-      if (toBucket) {
-        new BucketBackups(connection).uploadBackup(name, upload -> Files.copy(partial, upload));
-      } else {
-        DurableFiles.rename(partial, directory.resolve(name));
-      }
-      connection.reportProgress("Saved " + entryCount + " entries in " + byteCount + " bytes");
-      output.printLine(toBucket ? BucketBackups.SCHEME + name : directory.resolve(name).toString());
-    }
+    long entryCount = BackupWriter.writeBackup(connection, partial);
+    long byteCount = Files.size(partial);
+    DurableFiles.rename(partial, directory.resolve(name));
+    connection.reportProgress("Saved " + entryCount + " entries in " + byteCount + " bytes");
+    return directory.resolve(name);
   }
 }

@@ -105,6 +105,10 @@ abstract class RestoreCommand extends ClientCommand {
 
     @Override
     void fillIndex(BackupConnection connection, Consumer<Difference> report) throws IOException {
+      if (location.equals(BucketBackups.SCHEME + "latest") && !dryRun) {
+        Restore.restoreLatest(connection, report);
+        return;
+      }
       Path file = Path.of(location);
       if (location.startsWith(BucketBackups.SCHEME)) {
         file = Files.createTempFile("listguard-", ".backup");

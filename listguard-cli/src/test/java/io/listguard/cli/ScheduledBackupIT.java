@@ -70,7 +70,11 @@ class ScheduledBackupIT {
   }
 
   private static List<String> listBackupKeys(ObjectStore store) {
-    return store.listObjects(ListRequest.ofPrefix(".listguard/backups/")).join().objects().stream()
+    return store
+        .listObjects(ListRequest.ofDirectory(".listguard/backups/"))
+        .join()
+        .objects()
+        .stream()
         .map(ObjectSummary::key)
         .toList();
   }

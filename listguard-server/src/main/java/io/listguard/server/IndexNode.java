@@ -41,7 +41,7 @@ import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.admission.JobTable;
 import io.listguard.server.admission.UnsentReplies;
 import io.listguard.server.backup.BackupService;
-import io.listguard.server.backup.NodeBackupRunner;
+import io.listguard.server.backup.NodeBackups;
 import io.listguard.server.index.TransactionService;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
@@ -276,8 +276,10 @@ public final class IndexNode {
                 Sets.difference(
                     getPeerAddresses().keySet(), Set.of(settings.get(NodeSettings.NODE_ID))));
 
+    NodeBackups backups = createBackups(tokens);
     startPeerServer(
-        services.createHandler(next -> admin.createHandler(watcher.createPeerHandler(next))),
+        services.createHandler(
+            next -> admin.createHandler(backups.createHandler(watcher.createPeerHandler(next)))),
         connections.peerCount());
     resources.register(auditLog::close);
     resources.register(services::close);
@@ -296,14 +298,9 @@ public final class IndexNode {
         replicas.getFailure(),
         () -> CompletableFuture.runAsync(jobs::updateReport, scheduler));
 
-    var backups =
-        new BackupService(
-            index,
-            settings.get(NodeSettings.INCARNATION),
-            services.getReconciler().getBackupSupport(),
-            tokens,
-            services.getProtectedPaths());
-    startBackupSchedule(backups);
+    // The leader of partition 0 runs the schedule.
+    backups.startSchedule(settings, metrics, () -> services.getTransactions().isLeader(0));
+    resources.register(backups::close);
     RequestHandler handler =
         services.createHandler(
             next ->
@@ -337,16 +334,21 @@ public final class IndexNode {
     LOG.info("Listening for clients on {} and HTTP on {}", clientServer.getAddress(), httpAddress);
   }
 
-  /** The leader of partition 0 runs the schedule. */
-  private void startBackupSchedule(BackupService backups) {
-    var runner =
-        new NodeBackupRunner(
-            backups,
-            services.getReconciler()::checkBucketOwnership,
-            new RetryingObjectStore(store, scheduler, BACKUP_STORE_RETRY_TIMEOUT),
-            () -> services.getTransactions().isLeader(0));
-    resources.register(runner::close);
-    runner.start(settings, metrics);
+  private NodeBackups createBackups(TokenRegistry tokens) {
+    return new NodeBackups(
+        scheduler,
+        new BackupService(
+            services.getTransactions().getIndex(),
+            settings.get(NodeSettings.INCARNATION),
+            services.getReconciler().getBackupSupport(),
+            tokens,
+            services.getProtectedPaths()),
+        services.getReconciler()::checkBucketOwnership,
+        new RetryingObjectStore(store, scheduler, BACKUP_STORE_RETRY_TIMEOUT),
+        new NodeBackups.Peers(
+            settings.get(NodeSettings.NODE_ID),
+            () -> getPeerAddresses().keySet(),
+            peers::sendRequest));
   }
 
   private void startPeerServer(RequestHandler adminHandler, int maxConnections) throws IOException {

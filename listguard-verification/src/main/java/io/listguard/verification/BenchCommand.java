@@ -10,6 +10,7 @@ import io.listguard.verification.scale.NightCommand;
 import io.listguard.verification.scale.NightlyCommand;
 import io.listguard.verification.scale.OverloadCommand;
 import io.listguard.verification.scale.TreesCommand;
+import io.listguard.verification.scale.WholeBucketCommand;
 import picocli.CommandLine.Command;
 
 /** {@code listguard bench}. */
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       ExistingCommand.class,
       LargeDirectoryCommand.class,
       TreesCommand.class,
-      LargeIndexCommand.class
+      LargeIndexCommand.class,
+      WholeBucketCommand.class
     })
 public final class BenchCommand {}

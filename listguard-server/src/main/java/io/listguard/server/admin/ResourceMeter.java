@@ -25,7 +25,8 @@ public record ResourceMeter(Path dataDirectory) {
           .setCpuMillis(cpuTime.toMillis())
           .setResidentBytes(readMemoryBytes("VmRSS:"))
           .setPeakResidentBytes(readMemoryBytes("VmHWM:"))
-          .setDiskBytes(measureDiskBytes())
+          .setDiskBytes(measureDiskBytes(dataDirectory.toRealPath()))
+          .setLogBytes(measureDiskBytes(dataDirectory.resolve("log")))
           .build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -42,10 +43,10 @@ public record ResourceMeter(Path dataDirectory) {
   }
 
   /** Counts the hard links of checkpoints once, and skips files that are deleted meanwhile. */
-  private long measureDiskBytes() throws IOException {
+  private static long measureDiskBytes(Path directory) throws IOException {
     Map<Object, Long> sizesByFileKey = new HashMap<>();
     Files.walkFileTree(
-        dataDirectory.toRealPath(),
+        directory,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {

@@ -31,6 +31,11 @@ public interface BackupConnection {
     }
   }
 
+  /** Returns the most entries that a backup over this connection puts in one segment. */
+  default int getMaxSegmentEntryCount() {
+    return BackupWorker.MAX_SEGMENT_ENTRY_COUNT;
+  }
+
   void sleep(Duration duration);
 
   /** Returns the threads that make concurrent calls. */

@@ -7,6 +7,7 @@ import io.listguard.protocol.wire.BackupPage;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
@@ -14,7 +15,7 @@ import java.util.zip.ZipException;
 
 /** Reads a file of {@link BackupWriter}. The checksum is verified after the last page. */
 final class BackupReader {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int BUFFER_BYTES = 1 << 16;
 
   interface PageVisitor {
@@ -34,18 +35,29 @@ final class BackupReader {
 
   @CanIgnoreReturnValue
   static BackupHeader readFile(Path file, PageVisitor visitor) throws IOException {
-    try (var compressed = Files.newInputStream(file);
-        var input = new BufferedInputStream(new GZIPInputStream(compressed, BUFFER_BYTES))) {
+    try (var compressed = Files.newInputStream(file)) {
+      return readStream(compressed, file.toString(), visitor);
+    }
+  }
+
+  /** Closes {@code compressed}. {@code name} is for messages. */
+  static BackupHeader readStream(InputStream compressed, String name, PageVisitor visitor)
+      throws IOException {
+    try (var input = new BufferedInputStream(new GZIPInputStream(compressed, BUFFER_BYTES))) {
       BackupHeader header = BackupHeader.parseDelimitedFrom(input);
       if (header == null
           || header.getFormatVersion() < 1
           || header.getFormatVersion() > FORMAT_VERSION) {
-        throw new IOException(file + " is not a backup of format version 1 to " + FORMAT_VERSION);
+        throw new IOException(name + " is not a backup of format version 1 to " + FORMAT_VERSION);
       }
-      for (BackupPage page; (page = BackupPage.parseDelimitedFrom(input)) != null; ) {
-        visitor.visitPage(page);
-      }
+      readPages(input, visitor);
       return header;
+    }
+  }
+
+  static void readPages(InputStream input, PageVisitor visitor) throws IOException {
+    for (BackupPage page; (page = BackupPage.parseDelimitedFrom(input)) != null; ) {
+      visitor.visitPage(page);
     }
   }
 }

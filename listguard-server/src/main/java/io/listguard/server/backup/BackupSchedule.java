@@ -37,6 +37,7 @@ public final class BackupSchedule {
 
   private final BackupConnection connection;
   private final BucketBackups backups;
+  private final SegmentCollector collector;
   private final Settings settings;
   private final Duration interval;
 
@@ -49,6 +50,7 @@ public final class BackupSchedule {
   public BackupSchedule(BackupConnection connection, Settings settings) {
     this.connection = connection;
     this.backups = new BucketBackups(connection);
+    this.collector = new SegmentCollector(connection);
     this.settings = settings;
     this.interval = settings.get(INTERVAL);
   }
@@ -81,14 +83,14 @@ public final class BackupSchedule {
     if (!lastWrittenDate.equals(Instant.MIN)) {
       deleteOldBackups(stored);
     }
+    collector.collectIfDue(connection.callStore(ObjectStore::readClock));
   }
 
   private void writeBackup(Instant now) throws IOException {
     // A node that failed during a backup has left its upload.
     backups.abortUploads(NAME_PREFIX);
     String name = NAME_PREFIX + BucketBackups.formatName(now);
-    long entryCount =
-        backups.uploadBackup(name, output -> BackupWriter.writeBackup(connection, output));
+    long entryCount = backups.writeBackup(name);
     lastWrittenDate = now;
     newestDate = now;
     connection.reportProgress("Saved " + entryCount + " entries in " + BucketBackups.SCHEME + name);

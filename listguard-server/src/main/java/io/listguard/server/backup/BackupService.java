@@ -6,18 +6,18 @@ import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
-import io.listguard.protocol.rpc.RpcMessage;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupResponse;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.DirectoryStateRequest;
+import io.listguard.protocol.wire.DirectoryStates;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.ProtectedPath;
 import io.listguard.protocol.wire.ProtectedPathList;
-import io.listguard.protocol.wire.Response;
 import io.listguard.server.admin.TokenRegistry;
 import io.listguard.server.index.coordinator.DirectoryRead;
 import io.listguard.server.index.coordinator.Index;
@@ -29,7 +29,6 @@ import io.listguard.server.namespace.ProtectedPaths;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupRows;
 import io.listguard.server.reconciler.BackupSupport;
-import io.listguard.server.rpc.RequestHandler;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,10 +37,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Answers the requests of backup.proto. The caller keeps the state, so any node serves any step.
+ * Answers the requests of backup.proto, except those of {@link NodeWorkers}. The caller keeps the
+ * state, so any node serves any step.
  */
 public final class BackupService {
-  private static final int PAGE_SIZE = 2048;
+  static final int PAGE_SIZE = 2048;
+
+  /** The pages that a node reads are those of that format. The writer adds the segments. */
+  private static final int PAGE_FORMAT_VERSION = 2;
 
   /** An older command would keep the old cluster's staging keys; see {@link StagingCopier}. */
   private static final int MIN_RESTORE_WIRE_VERSION = 5;
@@ -69,15 +72,6 @@ public final class BackupService {
     pinner = new SnapshotPinner(index);
   }
 
-  /** Returns a handler that passes all other requests to {@code next}. */
-  public RequestHandler createHandler(RequestHandler next) {
-    return (principal, request) ->
-        request.message().hasBackup()
-            ? handleRequest(request.message().getBackup(), principal.getWireVersion())
-                .thenApply(result -> RpcMessage.of(Response.newBuilder().setBackup(result).build()))
-            : next.handle(principal, request);
-  }
-
   public CompletableFuture<BackupResponse> handleRequest(BackupRequest request, int wireVersion) {
     if (request.hasBeginRestore() && wireVersion < MIN_RESTORE_WIRE_VERSION) {
       throw new RequestException(
@@ -101,6 +95,13 @@ public final class BackupService {
     return switch (request.getOperationCase()) {
       case BEGIN_BACKUP -> createHeader().thenApply(response::setHeader);
       case READ_PAGE -> readPage(request.getReadPage()).thenApply(response::setPage);
+      case READ_PAGES ->
+          Futures.mapAll(checkCount(request.getReadPages().getRequestsList()), this::readPage)
+              .thenApply(response::addAllPages);
+      case READ_DIRECTORY_STATES ->
+          readStates(request.getReadDirectoryStates()).thenApply(response::setDirectoryStates);
+      case READ_STORED_OWNED_ROWS ->
+          rows.readStoredRows(request.getReadStoredOwnedRows()).thenApply(response::setStoredRows);
       case BEGIN_RESTORE ->
           reconciler
               .beginRestore(
@@ -130,12 +131,17 @@ public final class BackupService {
       case ERASE_PAGE -> reconciler.erasePage(precondition).thenApply(response::setErased);
       case WRITE_PAGE ->
           reconciler
-              .writePage(request.getWritePage(), precondition)
-              .thenApply(response::setDirectoryId);
+              .writePages(List.of(request.getWritePage()), precondition)
+              .thenApply(
+                  ids -> response.setDirectoryId(ids.isEmpty() ? 0 : ids.get(ids.size() - 1)));
+      case WRITE_PAGES ->
+          reconciler
+              .writePages(checkCount(request.getWritePages().getPagesList()), precondition)
+              .thenApply(response::addAllDirectoryIds);
       case RESTORE_ROWS ->
           reconciler
               .writeRows(request.getRestoreRows(), precondition)
-              .thenApply(unused -> response);
+              .thenApply(response::addAllUnreferencedKeys);
       case FINISH_RESTORE ->
           reconciler
               .finishRestore(
@@ -144,9 +150,19 @@ public final class BackupService {
                           .thenCompose(unused -> tokens.importTokens(request.getFinalTokens())),
                   precondition)
               .thenApply(unused -> response);
-      case OPERATION_NOT_SET ->
+      case COUNT_WORKERS, RUN_TASK, OPERATION_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "Unknown backup operation");
     };
+  }
+
+  private static <T> List<T> checkCount(List<T> directories) {
+    if (directories.size() > SubtreeSegmentWriter.MAX_DIRECTORIES_PER_REQUEST) {
+      throw new RequestException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A request can have %d directories, not %d"
+              .formatted(SubtreeSegmentWriter.MAX_DIRECTORIES_PER_REQUEST, directories.size()));
+    }
+    return directories;
   }
 
   /** Either source can be the later, so the stricter protection of a path comes last and wins. */
@@ -172,7 +188,7 @@ public final class BackupService {
         .thenApply(
             header ->
                 header
-                    .setFormatVersion(BackupReader.FORMAT_VERSION)
+                    .setFormatVersion(PAGE_FORMAT_VERSION)
                     .setIncarnation(incarnation)
                     .setPartitionCount(index.getPartitionCount()))
         .thenCompose(header -> tokens.exportTokens().thenApply(header::setTokens))
@@ -194,13 +210,12 @@ public final class BackupService {
       return rows.listPendingImports()
           .thenApply(imports -> BackupPage.newBuilder().setPendingImports(imports).build());
     }
-    return pinner
-        .renewPin(request.getTimestamp())
+    if (request.hasCursor()) {
+      return rows.readPage(request);
+    }
+    return prepareTimestamp(request.getTimestamp())
         .thenCompose(
-            unused -> {
-              if (request.hasCursor()) {
-                return rows.readPage(request);
-              }
+            timestamp -> {
               if (request.getHoldEpochSecond() != 0) {
                 return rows.hasEarlierPrefixLock(request.getHoldEpochSecond())
                     .thenApply(
@@ -210,10 +225,24 @@ public final class BackupService {
                                 .build());
               }
               return (request.getAdoptedPrefix().isEmpty()
-                      ? readSlots(request)
+                      ? readSlots(request, timestamp)
                       : readAdoptions(request))
                   .thenCompose(page -> addAdoptedMarker(request, page));
             });
+  }
+
+  /** Pins and returns {@code requested}, or returns a new timestamp for 0. */
+  private CompletableFuture<Long> prepareTimestamp(long requested) {
+    return requested == 0
+        ? index.takeTimestamp()
+        : pinner.renewPin(requested).thenApply(unused -> requested);
+  }
+
+  private CompletableFuture<DirectoryStates> readStates(DirectoryStateRequest request) {
+    List<Long> directoryIds = checkCount(request.getDirectoryIdsList());
+    return prepareTimestamp(request.getTimestamp())
+        .thenCompose(
+            timestamp -> new DirectoryStateReader(index).readStates(directoryIds, timestamp));
   }
 
   private CompletableFuture<BackupPage> addAdoptedMarker(
@@ -239,8 +268,8 @@ public final class BackupService {
   }
 
   /** The tombstones of an authoritative directory hide nothing, and are omitted. */
-  private CompletableFuture<BackupPage> readSlots(BackupPageRequest request) {
-    return scanPage(request, request.getTimestamp())
+  private CompletableFuture<BackupPage> readSlots(BackupPageRequest request, long timestamp) {
+    return scanPage(request, timestamp)
         .thenCompose(
             read -> {
               BackupPage.Builder page =

@@ -12,6 +12,8 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.PendingImports;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
+import io.listguard.protocol.wire.SegmentOptions;
+import io.listguard.protocol.wire.SubtreeBackup;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.BackupRows;
@@ -31,11 +33,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the namespace at one timestamp as a gzip stream of length-delimited records: a header, the
- * pages of every directory, and pages of the reconciler's rows.
+ * pages of directories, and pages of the reconciler's rows. The nodes' workers write the settled
+ * subtrees and the ownership rows as segments, to which pages refer.
  *
  * <p>Invariant: the backup names every file that is not at its natural key, because the reconciler
  * may move its object anywhere. A merged directory that has left its backing prefix has no entries
@@ -58,49 +62,96 @@ public final class BackupWriter {
    * A directory that is being read.
    *
    * @param backed as {@link RestoredDirectory#isBacked}
+   * @param segmented whether its subtrees may be in segments
    * @param slotNames the names that have a slot at the timestamp, if adoptions will be added
+   * @param subdirectories those of its pages so far, if it is segmented
    */
   private record Directory(
-      String prefix, String backingPrefix, boolean backed, Set<String> slotNames) {
-    Directory resolveChild(String name, DirectoryEntry child) {
+      String prefix,
+      String backingPrefix,
+      boolean backed,
+      boolean segmented,
+      Set<String> slotNames,
+      List<BackupSlot> subdirectories) {
+    Directory resolveChild(String name, DirectoryEntry child, boolean childSegmented) {
       String childPrefix = prefix + name + "/";
       return new Directory(
           childPrefix,
           child.getBackingPrefix(),
           backed && child.getBackingPrefix().equals(childPrefix) && !hasLeftPrefix(child),
-          new HashSet<>());
+          childSegmented,
+          new HashSet<>(),
+          new ArrayList<>());
     }
   }
 
+  /**
+   * How a backup gets its segments.
+   *
+   * @param base the segments of an earlier backup in the bucket
+   */
+  record Segments(SegmentOptions options, SegmentCatalog base) {}
+
   private final BackupConnection connection;
   private final OutputStream output;
+  private final WorkerPool workers;
+  private final SegmentDispatcher subtreeSegments;
+  private final SegmentDispatcher ownedKeySegments;
   private final Queue<TaskRunner.Task> adoptionTasks = new ConcurrentLinkedQueue<>();
   private final Set<Long> importingIds = new HashSet<>();
   private final Map<Long, String> importingPrefixesById = new ConcurrentHashMap<>();
   private final AtomicLong pollCount = new AtomicLong();
   private final AtomicLong entryCount = new AtomicLong();
 
-  private BackupWriter(BackupConnection connection, OutputStream output) {
+  private BackupWriter(
+      BackupConnection connection,
+      OutputStream output,
+      WorkerPool workers,
+      Segments subtrees,
+      Segments ownedKeys) {
     this.connection = connection;
     this.output = output;
+    this.workers = workers;
+    subtreeSegments =
+        new SegmentDispatcher(workers, subtrees.options(), subtrees.base(), this::writePage);
+    ownedKeySegments =
+        new SegmentDispatcher(workers, ownedKeys.options(), ownedKeys.base(), this::writePage);
   }
 
-  /** Returns the number of entries. */
+  /** Writes a file that has its segments inside it, and returns the number of entries. */
   @CanIgnoreReturnValue
   public static long writeBackup(BackupConnection connection, Path file) throws IOException {
     try (OutputStream output = Files.newOutputStream(file)) {
-      return writeBackup(connection, output);
+      return writeBackup(connection, output, /* base= */ null);
     }
   }
 
-  /** Closes {@code destination}, and returns the number of entries. */
-  static long writeBackup(BackupConnection connection, OutputStream destination)
+  /**
+   * Closes {@code destination}, and returns the number of entries. With a {@code base}, which may
+   * be empty, the segments are objects in the bucket.
+   */
+  static long writeBackup(
+      BackupConnection connection, OutputStream destination, @Nullable SegmentCatalog base)
       throws IOException {
     var earlierPages = new FileBackedOutputStream(MAX_BUFFERED_BYTES);
     try (var output = new ConcurrentGzipStream(destination)) {
+      var workers = WorkerPool.openForBackup(connection);
+      SegmentOptions options =
+          SegmentOptions.newBuilder()
+              .setInBucket(base != null)
+              .setMaxEntryCount(connection.getMaxSegmentEntryCount())
+              .build();
+      var ownedKeys = new Segments(options, base == null ? new SegmentCatalog() : base);
+      Segments subtrees =
+          base == null
+              ? ownedKeys
+              : new Segments(
+                  options.toBuilder().setBaseIsRecent(true).build(),
+                  SegmentPrefill.writeSegments(connection, workers, options, base));
+
       BackupHeader earlierHeader = beginBackup(connection);
       long earlierTimestamp = earlierHeader.getTimestamp();
-      new BackupWriter(connection, earlierPages)
+      new BackupWriter(connection, earlierPages, workers, subtrees, ownedKeys)
           .copyRows(
               BackupPageRequest.newBuilder()
                   .setTimestamp(earlierTimestamp)
@@ -109,11 +160,14 @@ public final class BackupWriter {
               earlierHeader.getPartitionCount());
 
       // The imports have no history either.
-      var writer = new BackupWriter(connection, output);
+      var writer = new BackupWriter(connection, output, workers, subtrees, ownedKeys);
       writer.importingIds.addAll(writer.listPendingImports().getDirectoryIdsList());
       BackupHeader header = beginBackup(connection);
       writer.importingIds.addAll(writer.listPendingImports().getDirectoryIdsList());
-      header.writeDelimitedTo(output);
+      header.toBuilder()
+          .setFormatVersion(BackupReader.FORMAT_VERSION)
+          .build()
+          .writeDelimitedTo(output);
       earlierPages.asByteSource().copyTo(output);
       writer.writePages(header, earlierTimestamp);
       writer.writeImportedObjects();
@@ -128,14 +182,16 @@ public final class BackupWriter {
     return directory.getCutoffEpochSecond() != StoreRecords.NO_CUTOFF;
   }
 
-  private static BackupHeader beginBackup(BackupConnection connection) throws IOException {
+  static BackupHeader beginBackup(BackupConnection connection) throws IOException {
     return connection.sendRequest(BackupRequest.newBuilder().setBeginBackup(true)).getHeader();
   }
 
   private void writePages(BackupHeader header, long earlierScanTimestamp) throws IOException {
     var first = BackupPageRequest.newBuilder().setTimestamp(header.getTimestamp()).build();
-    var tasks = new TaskRunner(connection.getExecutor());
-    var root = new Directory("", "", /* backed= */ true, Set.of());
+    var tasks = TaskRunner.withWorkers(connection.getExecutor(), workers);
+    var root =
+        new Directory(
+            "", "", /* backed= */ true, /* segmented= */ true, Set.of(), new ArrayList<>());
     tasks.startTask(
         () -> copySlots(first.toBuilder().setDirectoryId(DirectoryIds.ROOT).build(), root));
     tasks.awaitTasks();
@@ -230,14 +286,21 @@ public final class BackupWriter {
 
   /** Reads one table at a time, in the nodes' order, from all partitions concurrently. */
   private void copyRows(BackupPageRequest first, int partitionCount) throws IOException {
-    var tasks = new TaskRunner(connection.getExecutor());
+    var tasks = TaskRunner.withWorkers(connection.getExecutor(), workers);
     var nextTable = new AtomicReference<@Nullable BackupPageRequest>(first);
     for (BackupPageRequest table; (table = nextTable.getAndSet(null)) != null; ) {
-      for (int partition = 0; partition < Math.max(1, partitionCount); partition++) {
-        BackupPageRequest request =
-            table.toBuilder()
-                .setCursor(table.getCursor().toBuilder().setPartition(partition))
-                .build();
+      int tableIndex = table.getCursor().getTableIndex();
+      for (int partition = 0; partition < partitionCount; partition++) {
+        RowCursor start = table.getCursor().toBuilder().setPartition(partition).build();
+        if (tableIndex == BackupRows.OWNED_TABLE_INDEX) {
+          tasks.startTask(ownedKeySegments.createOwnedKeyTask(start));
+          nextTable.set(
+              table.toBuilder()
+                  .setCursor(RowCursor.newBuilder().setTableIndex(tableIndex + 1))
+                  .build());
+          continue;
+        }
+        BackupPageRequest request = table.toBuilder().setCursor(start).build();
         boolean isLast = partition + 1 >= partitionCount;
         tasks.startTask(
             () -> {
@@ -296,14 +359,39 @@ public final class BackupWriter {
       }
     }
     writePage(written.build());
+
+    // A restore compares a segment's parent first, so no page of that may follow the segment.
+    boolean allowsSegments =
+        directory.segmented() && !adopted && !importingIds.contains(request.getDirectoryId());
+    boolean delegates = allowsSegments && (!page.getMerged() || directory.backed());
+    Function<BackupSlot, TaskRunner.Task> descend =
+        slot -> {
+          DirectoryEntry child = slot.getEntry().getDirectory();
+          BackupPageRequest first =
+              createRequest(
+                  request, child.getDirectoryId(), adopted ? child.getBackingPrefix() : "");
+          return () ->
+              copySlots(first, directory.resolveChild(slot.getName(), child, allowsSegments));
+        };
     List<TaskRunner.Task> next = new ArrayList<>();
     for (BackupSlot slot : written.getSlotsList()) {
-      if (slot.getEntry().hasDirectory()) {
-        DirectoryEntry child = slot.getEntry().getDirectory();
-        BackupPageRequest first =
-            createRequest(request, child.getDirectoryId(), adopted ? child.getBackingPrefix() : "");
-        next.add(() -> copySlots(first, directory.resolveChild(slot.getName(), child)));
+      if (slot.getEntry().hasDirectory() && delegates) {
+        directory.subdirectories().add(slot);
+      } else if (slot.getEntry().hasDirectory()) {
+        next.add(descend.apply(slot));
       }
+    }
+    if (delegates && !page.hasNextRequest()) {
+      SubtreeBackup template =
+          SubtreeBackup.newBuilder()
+              .setTimestamp(request.getTimestamp())
+              .setPrefix(directory.prefix())
+              .addAllImportingDirectoryIds(importingIds)
+              .build();
+      next.addAll(
+          subtreeSegments.createSubtreeTasks(
+              new SegmentDispatcher.Parent(request.getDirectoryId(), template, descend),
+              directory.subdirectories()));
     }
     // The last task runs first, so a reader has few incomplete directories in memory.
     if (page.hasNextRequest()) {
@@ -326,7 +414,9 @@ public final class BackupWriter {
     var record = new ByteArrayOutputStream(page.getSerializedSize() + Long.BYTES);
     page.writeDelimitedTo(record);
     record.writeTo(output);
-    long addedCount = page.getSlotsList().stream().filter(BackupSlot::hasEntry).count();
+    long addedCount =
+        page.getSegment().getSubtrees().getEntryCount()
+            + page.getSlotsList().stream().filter(BackupSlot::hasEntry).count();
     long count = entryCount.addAndGet(addedCount);
     if (count % ENTRIES_PER_PROGRESS_REPORT < addedCount) {
       connection.reportProgress("Read " + count + " entries");

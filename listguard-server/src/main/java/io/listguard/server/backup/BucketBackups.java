@@ -3,14 +3,19 @@ package io.listguard.server.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.common.Units;
 import io.listguard.objectstore.ListPages;
 import io.listguard.objectstore.ListRequest;
 import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.objectstore.UploadPage.PendingUpload;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.BackupHeader;
+import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.DirectoryStateRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,19 +23,24 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** The backup files in the guarded bucket. */
 public record BucketBackups(BackupConnection connection) {
   /** Starts a location in the bucket on the command line. */
   public static final String SCHEME = "bucket:";
 
-  private static final String PREFIX = NamespacePath.RESERVED_NAME + "/backups/";
+  /** {@link SegmentCollector} relies on it. */
+  static final Duration MAX_DURATION = Duration.ofHours(12);
+
+  static final String PREFIX = NamespacePath.RESERVED_NAME + "/backups/";
   private static final int PART_BYTES = 64 << 20;
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("'listguard-'uuuuMMdd'T'HHmmss.SSS'Z.backup'")
@@ -50,21 +60,79 @@ public record BucketBackups(BackupConnection connection) {
 
   /** Returns the backups that the store lists, oldest first. */
   public List<StoredBackup> listBackups() throws IOException {
-    List<StoredBackup> backups = new ArrayList<>();
+    return listObjects(PREFIX).stream()
+        .filter(object -> object.key().endsWith(".backup"))
+        .map(BucketBackups::toBackup)
+        .sorted(Comparator.comparing(StoredBackup::date).thenComparing(StoredBackup::name))
+        .toList();
+  }
+
+  /** Returns the objects directly under {@code prefix}. */
+  List<ObjectSummary> listObjects(String prefix) throws IOException {
+    List<ObjectSummary> objects = new ArrayList<>();
     connection.callStore(
         store ->
             ListPages.visit(
                 store::listObjects,
-                ListRequest.ofDirectory(PREFIX),
+                ListRequest.ofDirectory(prefix),
                 page -> {
-                  page.objects().stream()
-                      .filter(object -> object.key().endsWith(".backup"))
-                      .map(BucketBackups::toBackup)
-                      .forEach(backups::add);
+                  objects.addAll(page.objects());
                   return completedFuture(true);
                 }));
-    backups.sort(Comparator.comparing(StoredBackup::date).thenComparing(StoredBackup::name));
-    return backups;
+    return objects;
+  }
+
+  /**
+   * Writes a backup that shares the unchanged segments of the newest listed one, which is its base.
+   * Returns the number of entries.
+   */
+  @CanIgnoreReturnValue
+  public long writeBackup(String name) throws IOException {
+    Instant deadline = connection.callStore(ObjectStore::readClock).plus(MAX_DURATION);
+    Optional<Base> base = readBase();
+    return uploadBackup(
+        name,
+        output -> {
+          long entryCount =
+              BackupWriter.writeBackup(
+                  connection, output, base.map(Base::segments).orElseGet(SegmentCatalog::new));
+          if (connection.callStore(ObjectStore::readClock).isAfter(deadline)) {
+            throw new IOException(
+                "The backup took more than " + Units.formatDuration(MAX_DURATION));
+          }
+          if (base.isPresent()
+              && BucketContents.findHead(connection, PREFIX + base.get().name()).isEmpty()) {
+            throw new IOException(
+                SCHEME + base.get().name() + " was deleted while this backup shared its segments");
+          }
+          return entryCount;
+        });
+  }
+
+  private record Base(String name, SegmentCatalog segments) {}
+
+  /** The ids and timestamps of another cluster's backup say nothing about this cluster. */
+  private Optional<Base> readBase() throws IOException {
+    List<StoredBackup> backups = listBackups();
+    if (backups.isEmpty()) {
+      return Optional.empty();
+    }
+    long incarnation = BackupWriter.beginBackup(connection).getIncarnation();
+    var base = new Base(backups.get(backups.size() - 1).name(), new SegmentCatalog());
+    try {
+      BackupHeader header = readBackup(base.name(), base.segments()::addPage);
+      return header.getIncarnation() == incarnation ? Optional.of(base) : Optional.empty();
+    } catch (IOException e) {
+      connection.reportProgress("Sharing no segment with " + SCHEME + base.name() + ": " + e);
+      return Optional.empty();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  BackupHeader readBackup(String name, BackupReader.PageVisitor visitor) throws IOException {
+    try (InputStream input = openBackup(name)) {
+      return BackupReader.readStream(input, SCHEME + name, visitor);
+    }
   }
 
   /** Returns and reports the name of the newest listed backup. */
@@ -146,23 +214,44 @@ public record BucketBackups(BackupConnection connection) {
 
   /** Aborts the uploads of backups whose names start with {@code namePrefix}. */
   void abortUploads(String namePrefix) throws IOException {
+    requireOwnership();
     for (PendingUpload pending :
         connection.callStore(store -> store.listUploads(PREFIX + namePrefix, null)).uploads()) {
+      requireOwnership();
       connection.callStore(store -> store.abortUpload(pending.upload(), null));
     }
   }
 
   void deleteBackup(String name) throws IOException {
-    connection.callStore(store -> store.deleteObject(PREFIX + name, null));
+    deleteObject(PREFIX + name);
   }
 
+  void deleteObject(String key) throws IOException {
+    requireOwnership();
+    connection.callStore(store -> store.deleteObject(key, null));
+  }
+
+  /** A replaced cluster, which refuses every read, must not touch its successor's backups. */
+  private void requireOwnership() throws IOException {
+    connection.sendRequest(
+        BackupRequest.newBuilder()
+            .setReadDirectoryStates(DirectoryStateRequest.getDefaultInstance()));
+  }
+
+  /** The file still needs its segments in the bucket. */
   public void downloadFile(String name, Path file) throws IOException {
-    ObjectSummary object = connection.callStore(store -> store.headObject(PREFIX + name)).summary();
-    try (InputStream input =
-            connection.callStore(
-                store -> store.openObject(object.key(), object.etag(), 0, object.size()));
+    try (InputStream input = openBackup(name);
         OutputStream output = Files.newOutputStream(file)) {
       input.transferTo(output);
     }
+  }
+
+  private InputStream openBackup(String name) throws IOException {
+    ObjectSummary object = connection.callStore(store -> store.headObject(PREFIX + name)).summary();
+    if (object.size() == 0) {
+      throw new IOException(SCHEME + name + " is empty");
+    }
+    return connection.callStore(
+        store -> store.openObject(object.key(), object.etag(), 0, object.size()));
   }
 }

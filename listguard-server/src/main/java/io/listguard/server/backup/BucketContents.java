@@ -19,6 +19,7 @@ import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BucketObject;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.server.bucket.proto.FallbackCopy;
@@ -26,10 +27,13 @@ import io.listguard.server.bucket.rows.CopyOrigin;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Removal;
+import io.listguard.server.namespace.FlatScanner;
 import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreTree;
 import io.listguard.server.namespace.StoreView;
 import io.listguard.server.reconciler.BackupSupport;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,6 +45,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,9 +66,16 @@ final class BucketContents {
       Map<String, ObjectSummary> legacyMarkers,
       Optional<ObjectSummary> marker) {}
 
+  /** The listings have returned more keys than the caller can hold. */
+  static final class KeyLimitException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final BackupConnection connection;
   private final BackupHeader header;
-  private final RetainedObjects retainedObjects;
+  private final Function<String, List<RetainedKey>> tombstoneFinder;
+  private final AtomicLong remainingKeyCount;
+  private final Map<String, Level> prefetchedLevels = new ConcurrentHashMap<>();
   private final Multimap<String, RetainedKey> retainedPrefixes = ArrayListMultimap.create();
   private final Map<String, ObjectSummary> unreferenced = new ConcurrentSkipListMap<>();
   private final Set<String> ownedKeys = ConcurrentHashMap.newKeySet();
@@ -76,14 +89,24 @@ final class BucketContents {
   private final ListMultimap<String, FallbackCopy> fallbackCopies = ArrayListMultimap.create();
   private boolean hasRows;
 
+  /**
+   * Sends no request.
+   *
+   * @param tombstoneFinder returns the backup's retained tombstones of an object's key
+   * @param maxKeyCount limits the keys of all levels together
+   */
   BucketContents(
-      BackupConnection connection, BackupHeader header, RetainedObjects retainedObjects) {
-    this.retainedObjects = retainedObjects;
+      BackupConnection connection,
+      BackupHeader header,
+      Function<String, List<RetainedKey>> tombstoneFinder,
+      long maxKeyCount) {
+    this.tombstoneFinder = tombstoneFinder;
+    remainingKeyCount = new AtomicLong(maxKeyCount);
     this.connection = connection;
     this.header = header;
   }
 
-  /** Must precede every listing. */
+  /** Takes all rows but the retained tombstones of objects. Must precede every listing. */
   void addRows(BackupPage page) {
     hasRows |= page.hasRows();
     importedEtagsByKey.putAll(page.getRows().getImportedEtagsByKeyMap());
@@ -91,17 +114,9 @@ final class BucketContents {
       FallbackCopy copy = Rows.parse(FallbackCopy.parser(), row);
       fallbackCopies.put(copy.getSourceKey(), copy);
     }
-    List<RetainedKey> objectTombstones = new ArrayList<>();
-    for (RetainedKey retained : page.getRows().getRetainedKeysList()) {
-      if (retained.getPrefix()) {
-        retainedPrefixes.put(retained.getKey(), retained);
-      } else {
-        objectTombstones.add(retained);
-      }
-    }
-    if (!objectTombstones.isEmpty()) {
-      retainedObjects.addTombstones(objectTombstones);
-    }
+    page.getRows().getRetainedKeysList().stream()
+        .filter(RetainedKey::getPrefix)
+        .forEach(retained -> retainedPrefixes.put(retained.getKey(), retained));
   }
 
   /** Is false for a file that the command of release 0.1.0 wrote, whatever its format version. */
@@ -130,8 +145,7 @@ final class BucketContents {
    */
   boolean isRetained(ObjectSummary object, long cutoffSecond) {
     return Stream.concat(
-            retainedObjects.listTombstones(object.key()).stream(),
-            findRetainedPrefixes(object.key()))
+            tombstoneFinder.apply(object.key()).stream(), findRetainedPrefixes(object.key()))
         .filter(
             retained ->
                 !retained.getOnlyAtPath()
@@ -157,7 +171,7 @@ final class BucketContents {
 
   /** Returns whether only a stale listing can show {@code object}. */
   private boolean isDeleted(ObjectSummary object) {
-    return retainedObjects.listTombstones(object.key()).stream()
+    return tombstoneFinder.apply(object.key()).stream()
         .anyMatch(retained -> retained.getVerified() && covers(retained, object));
   }
 
@@ -231,7 +245,7 @@ final class BucketContents {
 
   /** Returns nothing if another producer has deleted the object since it was listed. */
   Optional<ObjectHead> findHead(ObjectSummary object) throws IOException {
-    return findHead(object.key());
+    return findHead(connection, object.key());
   }
 
   /**
@@ -241,7 +255,7 @@ final class BucketContents {
   @Nullable ObjectSummary findUnlistedObject(String key) throws IOException {
     for (int end = key.indexOf('/'); end > 0; end = key.indexOf('/', end + 1)) {
       if (hasObject(key.substring(0, end))) {
-        return findHead(key)
+        return findHead(connection, key)
             .map(ObjectHead::summary)
             .filter(object -> !isDeleted(object))
             .orElse(null);
@@ -253,13 +267,13 @@ final class BucketContents {
   private boolean hasObject(String directoryKey) throws IOException {
     Boolean found = hasObjectByDirectoryKey.get(directoryKey);
     if (found == null) {
-      found = findHead(directoryKey).isPresent();
+      found = findHead(connection, directoryKey).isPresent();
       hasObjectByDirectoryKey.put(directoryKey, found);
     }
     return found;
   }
 
-  private Optional<ObjectHead> findHead(String key) throws IOException {
+  static Optional<ObjectHead> findHead(BackupConnection connection, String key) throws IOException {
     if (Utf8.encodedLength(key) > ObjectStore.MAX_KEY_BYTES) {
       return Optional.empty();
     }
@@ -308,7 +322,64 @@ final class BucketContents {
     return listAllPages(ListRequest.ofPrefix(prefix)).objects();
   }
 
+  /**
+   * Reads the levels of small sibling subtrees by flat listings, for {@link #listLevel}. It skips
+   * those that are large after all, or that delimited listings could show differently.
+   */
+  void prefetchSubtrees(List<String> prefixes) throws IOException {
+    List<String> sorted =
+        prefixes.stream().filter(FlatScanner::canScan).sorted(Rows::compareText).toList();
+    for (int start = 0; start < sorted.size(); ) {
+      List<String> run = sorted.subList(start, sorted.size());
+      FlatScanner.Result result =
+          connection.callStore(
+              store ->
+                  new FlatScanner(store::listObjects, page -> completedFuture(removeDeleted(page)))
+                      .scanRun(run, FlatScanner.MAX_KEY_COUNT));
+      result.trees().forEach(tree -> tree.ifPresent(this::addLevels));
+      start += Math.max(1, result.trees().size());
+      checkKeyLimit();
+    }
+  }
+
+  private ListPage removeDeleted(ListPage page) {
+    return new ListPage(
+        page.objects().stream().filter(object -> !isDeleted(object)).toList(), List.of(), null);
+  }
+
+  private void addLevels(StoreTree tree) {
+    Map<String, ObjectSummary> legacyMarkers = new HashMap<>();
+    tree.getSubtrees()
+        .forEach(
+            (name, subtree) -> {
+              legacyMarkers.computeIfAbsent(name, unused -> subtree.getLegacyMarker());
+              addLevels(subtree);
+            });
+    remainingKeyCount.addAndGet(-tree.getFiles().size() - tree.getSubtrees().size());
+    prefetchedLevels.put(
+        tree.getPrefix(),
+        new Level(
+            Maps.uniqueIndex(tree.getFiles(), tree::getName),
+            Set.copyOf(tree.getSubtrees().keySet()),
+            legacyMarkers,
+            Optional.ofNullable(tree.getMarker())));
+  }
+
+  boolean isPrefetched(String prefix) {
+    return prefetchedLevels.containsKey(prefix);
+  }
+
+  private void checkKeyLimit() throws KeyLimitException {
+    if (remainingKeyCount.get() < 0) {
+      throw new KeyLimitException();
+    }
+  }
+
   Level listLevel(String prefix) throws IOException {
+    Level prefetched = prefetchedLevels.remove(prefix);
+    if (prefetched != null) {
+      return prefetched;
+    }
     ListPage listing = listAllPages(ListRequest.ofDirectory(prefix));
     listing.objects().removeIf(this::isDeleted);
     Map<String, ObjectSummary> objects = new HashMap<>();
@@ -335,8 +406,9 @@ final class BucketContents {
         page -> {
           all.objects().addAll(page.objects());
           all.commonPrefixes().addAll(page.commonPrefixes());
-          return true;
+          return remainingKeyCount.addAndGet(-page.getKeyCount()) >= 0;
         });
+    checkKeyLimit();
     return all;
   }
 
@@ -357,6 +429,23 @@ final class BucketContents {
 
   Set<String> getUncomparedPrefixes() {
     return uncomparedPrefixes;
+  }
+
+  static BucketObject toMessage(ObjectSummary object) {
+    return BucketObject.newBuilder()
+        .setKey(object.key())
+        .setSize(object.size())
+        .setEtag(object.etag())
+        .setLastModifiedMillis(object.lastModified().toEpochMilli())
+        .build();
+  }
+
+  static ObjectSummary toSummary(BucketObject object) {
+    return new ObjectSummary(
+        object.getKey(),
+        object.getSize(),
+        object.getEtag(),
+        Instant.ofEpochMilli(object.getLastModifiedMillis()));
   }
 
   void addUnreferenced(ObjectSummary object) {

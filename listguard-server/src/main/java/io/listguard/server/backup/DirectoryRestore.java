@@ -3,6 +3,7 @@ package io.listguard.server.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.wire.BackupPage;
@@ -18,14 +19,15 @@ import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.namespace.StoreView;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +49,11 @@ final class DirectoryRestore {
   private record Candidates(
       String name, @Nullable Entry file, ByteString removal, @Nullable ObjectSummary object) {}
 
+  private final @Nullable DirectoryRestore parent;
+
+  /** Its entry is empty if only the bucket has the directory. */
+  private final BackupSlot slot;
+
   private final RestoredDirectory target;
   private final BucketContents bucket;
   private final Consumer<Difference> report;
@@ -60,9 +67,10 @@ final class DirectoryRestore {
   private final List<ObjectSummary> markers = new ArrayList<>();
   private final List<Candidates> displaced = new ArrayList<>();
   private final List<Candidates> withoutObject = new ArrayList<>();
-  private final List<Candidates> atSubdirectories = new ArrayList<>();
+  private final Map<String, Candidates> atSubdirectories = new LinkedHashMap<>();
+  private final CompletableFuture<Void> comparison = new CompletableFuture<>();
 
-  /** Computes the directory as the backup has it, which few directories need. */
+  /** Computes the directory as the backup has it, on the first use. */
   private Supplier<IndexedDirectory> backedUp = () -> IndexedDirectory.ROOT;
 
   private boolean mergedInBackup;
@@ -71,6 +79,7 @@ final class DirectoryRestore {
   private boolean certainlyInBackup;
 
   private boolean emptyInBackup;
+  private boolean finishedByWorker;
   private boolean inBucket;
   private boolean hasAdoptedMarker;
 
@@ -87,8 +96,15 @@ final class DirectoryRestore {
    */
   private @Nullable ByteString coveringRemoval;
 
-  DirectoryRestore(
-      RestoredDirectory target, Entry entry, BucketContents bucket, Consumer<Difference> report) {
+  private DirectoryRestore(
+      @Nullable DirectoryRestore parent,
+      BackupSlot slot,
+      RestoredDirectory target,
+      BucketContents bucket,
+      Consumer<Difference> report) {
+    Entry entry = slot.getEntry();
+    this.parent = parent;
+    this.slot = slot;
     this.target = target;
     this.bucket = bucket;
     this.report = report;
@@ -98,23 +114,70 @@ final class DirectoryRestore {
     mergedInBackup = inBackup;
   }
 
+  static DirectoryRestore openRoot(
+      RestoredDirectory target, BucketContents bucket, Consumer<Difference> report) {
+    BackupSlot slot = BackupSlot.newBuilder().setEntry(IndexedDirectory.ROOT.entry()).build();
+    return new DirectoryRestore(null, slot, target, bucket, report);
+  }
+
+  DirectoryRestore getParent() {
+    return requireNonNull(parent);
+  }
+
+  BackupSlot getSlot() {
+    return slot;
+  }
+
+  /** Returns the slots from below the root down to this directory's. */
+  List<BackupSlot> getPathSlots() {
+    List<BackupSlot> slots = parent == null ? new ArrayList<>() : parent.getPathSlots();
+    if (parent != null) {
+      slots.add(slot);
+    }
+    return slots;
+  }
+
+  RestoredDirectory getTarget() {
+    return target;
+  }
+
+  /**
+   * Before its own comparison, the directory has only the legacy marker that its parent's found.
+   */
+  List<ObjectSummary> getMarkers() {
+    return markers;
+  }
+
+  void addMarker(ObjectSummary marker) {
+    markers.add(marker);
+  }
+
+  /** Returns the number of entries that the backup has under it. Must precede the comparison. */
+  long countEntries() {
+    return files.size()
+        + subdirectories.values().stream().mapToLong(child -> 1 + child.countEntries()).sum();
+  }
+
+  DirectoryRestore addBackedUpSubdirectory(BackupSlot child) {
+    return addSubdirectory(child.getName(), child.getEntry());
+  }
+
   /** Passes each subdirectory on {@code page} to {@code visitor}, with its id in the backup. */
   void addPage(BackupPage page, BiConsumer<Long, DirectoryRestore> visitor) {
     mergedInBackup = page.getMerged();
     certainlyInBackup = true;
     hasAdoptedMarker |= page.getHasAdoptedMarker();
     markerKeysInBackup.addAll(page.getMarkerKeysList());
-    for (BackupSlot slot : page.getSlotsList()) {
-      Entry entry = slot.getEntry();
+    for (BackupSlot child : page.getSlotsList()) {
+      Entry entry = child.getEntry();
       if (entry.hasDirectory()) {
-        visitor.accept(
-            entry.getDirectory().getDirectoryId(), addSubdirectory(slot.getName(), entry));
+        visitor.accept(entry.getDirectory().getDirectoryId(), addBackedUpSubdirectory(child));
       } else if (entry.hasFile()) {
-        files.put(slot.getName(), entry);
-        bucket.recordBackedUpFile(target.getPrefix() + slot.getName());
+        files.put(child.getName(), entry);
+        bucket.recordBackedUpFile(target.getPrefix() + child.getName());
       } else {
         // A removal relies on the ownership rows for the objects that it does not cover itself.
-        tombstones.put(slot.getName(), bucket.hasRows() ? slot.getRemoval() : ByteString.EMPTY);
+        tombstones.put(child.getName(), bucket.hasRows() ? child.getRemoval() : ByteString.EMPTY);
       }
     }
   }
@@ -129,9 +192,14 @@ final class DirectoryRestore {
 
   private DirectoryRestore addSubdirectory(String name, Entry entry, Entry restoredEntry) {
     var subdirectory =
-        new DirectoryRestore(target.resolveChild(name, restoredEntry), entry, bucket, report);
+        new DirectoryRestore(
+            this,
+            BackupSlot.newBuilder().setName(name).setEntry(entry).build(),
+            target.resolveChild(name, restoredEntry),
+            bucket,
+            report);
     subdirectory.shadowed = shadowed;
-    subdirectory.backedUp = () -> backedUp.get().resolveChild(name, entry);
+    subdirectory.backedUp = Suppliers.memoize(() -> backedUp.get().resolveChild(name, entry));
     subdirectories.put(name, subdirectory);
     return subdirectory;
   }
@@ -162,8 +230,9 @@ final class DirectoryRestore {
     return staysMerged() || coveringRemoval != null;
   }
 
-  Collection<DirectoryRestore> getSubdirectories() {
-    return subdirectories.values();
+  /** Omits those that a worker has restored. */
+  List<DirectoryRestore> getSubdirectories() {
+    return subdirectories.values().stream().filter(child -> !child.finishedByWorker).toList();
   }
 
   private boolean hasSlot(String name) {
@@ -187,6 +256,51 @@ final class DirectoryRestore {
    * the subdirectories that have no pages in the backup.
    */
   List<DirectoryRestore> compareWithBucket() throws IOException {
+    try {
+      List<DirectoryRestore> discovered = compareLevel();
+      comparison.complete(null);
+      return discovered;
+    } catch (IOException | RuntimeException e) {
+      comparison.completeExceptionally(e);
+      throw e;
+    }
+  }
+
+  /** Waits for {@link #compareWithBucket} on another thread. Returns false if that has failed. */
+  boolean awaitComparison() {
+    return comparison.handle((unused, failure) -> failure == null).join();
+  }
+
+  /** Returns whether the comparison has left a name that only the later steps can decide. */
+  boolean dependsOnOtherDirectories() {
+    return emptyInBackup
+        || !displaced.isEmpty()
+        || !withoutObject.isEmpty()
+        || atSubdirectories.values().stream().anyMatch(DirectoryRestore::hasFileOrObject);
+  }
+
+  private static boolean hasFileOrObject(Candidates candidates) {
+    return candidates.file() != null || candidates.object() != null;
+  }
+
+  /**
+   * Records that a worker has run every step of {@code subdirectory} and of all below it. It stays
+   * in memory only if its name is still to be decided.
+   */
+  synchronized void recordWorkerRestore(DirectoryRestore subdirectory, boolean created)
+      throws IOException {
+    String name = subdirectory.slot.getName();
+    subdirectory.finishedByWorker = true;
+    if (created) {
+      subdirectory.target.recordWorkerCreation();
+      if (!hasFileOrObject(requireNonNull(atSubdirectories.get(name)))) {
+        atSubdirectories.remove(name);
+        subdirectories.remove(name);
+      }
+    }
+  }
+
+  private List<DirectoryRestore> compareLevel() throws IOException {
     List<DirectoryRestore> discovered = new ArrayList<>();
     boolean hadMarker = mergedInBackup && !staysMerged() && addBackingLevel(discovered);
     hasAdoptedMarker |= hadMarker;
@@ -304,7 +418,7 @@ final class DirectoryRestore {
     }
     DirectoryRestore subdirectory = subdirectories.get(candidates.name());
     if (subdirectory != null) {
-      atSubdirectories.add(candidates);
+      atSubdirectories.put(candidates.name(), candidates);
       if (object != null && added) {
         target.createIfAbsent();
         if (bucket.isWrittenByListGuard(object)) {
@@ -348,7 +462,7 @@ final class DirectoryRestore {
     for (Candidates candidates : withoutObject) {
       restoreName(candidates, /* hasPrefix= */ false);
     }
-    for (Candidates candidates : atSubdirectories) {
+    for (Candidates candidates : atSubdirectories.values()) {
       DirectoryRestore subdirectory = requireNonNull(subdirectories.get(candidates.name()));
       if (subdirectory.target.isCreated()) {
         if (candidates.object() != null && isAdded(candidates.object())) {

@@ -42,27 +42,43 @@ final class DryRunConnection implements BackupConnection {
   static DryRunConnection open(BackupConnection connection, BackupHeader header)
       throws IOException {
     var dryRun = new DryRunConnection(connection);
-    dryRun.checkBackupIncarnation(header.getIncarnation());
+    checkBackupIncarnation(dryRun, header.getIncarnation());
     return dryRun;
   }
 
-  private void checkBackupIncarnation(long backupIncarnation) throws IOException {
+  static void checkBackupIncarnation(BackupConnection connection, long backupIncarnation)
+      throws IOException {
     var terms = OwnershipTerms.newBuilder();
     var request = ListRequest.ofPrefix(BackupSupport.OWNERSHIP_PREFIX);
-    for (ObjectSummary owner : callStore(store -> store.listObjects(request)).objects()) {
+    for (ObjectSummary owner :
+        connection.callStore(store -> store.listObjects(request)).objects()) {
       if (OwnershipObjects.isOwnershipKey(owner.key())) {
         terms.addPredecessors(OwnershipObjects.parseIncarnation(owner.key()));
-        callStore(store -> OwnershipObjects.readTerms(store, owner))
+        connection
+            .callStore(store -> OwnershipObjects.readTerms(store, owner))
             .ifPresent(found -> terms.addAllPredecessors(found.getPredecessorsList()));
       }
     }
     BucketTakeover.requirePredecessor(terms.build(), backupIncarnation);
   }
 
-  /** Of all replies, a restore reads only the id of a directory that it has created. */
+  /** Runs the tasks in this process. Any owned key may be unreferenced, as no index can tell. */
   @Override
-  public BackupResponse sendRequest(BackupRequest.Builder request) {
-    return BackupResponse.newBuilder().setDirectoryId(lastDirectoryId.incrementAndGet()).build();
+  public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
+    var response = BackupResponse.newBuilder();
+    switch (request.getOperationCase()) {
+      case COUNT_WORKERS -> response.setWorkerCount(BackupWorker.getLocalWorkerCount());
+      case RUN_TASK -> response.setTaskResult(new BackupWorker(this).runTask(request.build()));
+      case RESTORE_ROWS ->
+          response.addAllUnreferencedKeys(request.getRestoreRows().getPage().getOwnedKeysList());
+      case WRITE_PAGES ->
+          request.getWritePages().getPagesList().stream()
+              .flatMap(page -> page.getSlotsList().stream())
+              .filter(slot -> slot.getEntry().hasDirectory())
+              .forEach(slot -> response.addDirectoryIds(lastDirectoryId.incrementAndGet()));
+      default -> response.setDirectoryId(lastDirectoryId.incrementAndGet());
+    }
+    return response.build();
   }
 
   @Override

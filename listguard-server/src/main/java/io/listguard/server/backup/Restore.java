@@ -4,25 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
-import io.listguard.common.Units;
 import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.BackupSegment;
 import io.listguard.protocol.wire.BackupSlot;
+import io.listguard.protocol.wire.BackupTask;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredRows;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.protocol.wire.Takeover;
 import io.listguard.server.index.format.DirectoryIds;
-import io.listguard.server.namespace.IndexedDirectory;
-import io.listguard.server.ownership.OwnershipObjects;
 import io.listguard.server.reconciler.BackupSupport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,10 +38,16 @@ import java.util.function.Consumer;
  * <p>Invariant: no pending delete, copy or claim of the old cluster is restored. An object that no
  * restored file refers to either gets an entry in lost+found or stays unowned at its key, and the
  * reconciler neither deletes nor overwrites an unowned object.
+ *
+ * <p>This process compares the directories of the file itself. The nodes' workers compare and write
+ * its segments.
  */
 public final class Restore {
   private static final int DIRECTORIES_PER_PROGRESS_REPORT = 1000;
   private static final int MAX_ORPHAN_NAME_CODE_POINTS = 200;
+
+  /** The same for each attempt, although a later one may find a newer backup. */
+  private static final String LATEST_BACKUP_ID = "latest";
 
   private interface Step {
     void run(DirectoryRestore directory) throws IOException;
@@ -54,28 +60,34 @@ public final class Restore {
   private final RestoredDirectory rootTarget;
   private final DirectoryRestore root;
   private final TaskRunner tasks;
+  private final RetainedObjects retainedObjects;
   private final StagingCopier copier;
   private final String clusterId;
   private final AtomicLong directoryCount = new AtomicLong();
 
-  /** Takes the bucket over, unless this is a dry run. */
+  /** Follows the takeover, or has the stand-ins of a dry run. */
   private Restore(
-      BackupConnection cluster,
+      RestoreAttempt connection,
+      Takeover takeover,
       BackupHeader header,
       RetainedObjects retainedObjects,
-      UnfinishedUploads.KeySelector selector,
-      boolean dryRun,
-      Consumer<Difference> report)
-      throws IOException {
-    connection = new RestoreAttempt(dryRun ? DryRunConnection.open(cluster, header) : cluster);
+      Consumer<Difference> report) {
+    this.connection = connection;
+    this.retainedObjects = retainedObjects;
     this.header = header;
     this.report = report;
-    bucket = new BucketContents(connection, header, retainedObjects);
-    Takeover takeover = dryRun ? DryRunConnection.TAKEOVER : takeOverBucket(selector);
+    bucket =
+        new BucketContents(connection, header, retainedObjects::listTombstones, Long.MAX_VALUE);
     clusterId = takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
-    copier = new StagingCopier(connection, takeover, dryRun);
-    rootTarget = RestoredDirectory.openRoot(connection, copier);
-    root = new DirectoryRestore(rootTarget, IndexedDirectory.ROOT.entry(), bucket, report);
+    copier = new StagingCopier(connection, takeover, takeover.equals(DryRunConnection.TAKEOVER));
+    rootTarget =
+        RestoredDirectory.openRoot(
+            page ->
+                connection
+                    .sendRequest(BackupRequest.newBuilder().setWritePage(page))
+                    .getDirectoryId(),
+            copier);
+    root = DirectoryRestore.openRoot(rootTarget, bucket, report);
     tasks = new TaskRunner(connection.getExecutor());
   }
 
@@ -89,22 +101,95 @@ public final class Restore {
   public static void restoreBackup(
       BackupConnection connection, Path file, boolean dryRun, Consumer<Difference> report)
       throws IOException {
-    try (var retainedObjects = new RetainedObjects()) {
-      var restore =
-          new Restore(
-              connection,
-              BackupReader.verifyFile(file),
-              retainedObjects,
-              keys -> selectPendingKeys(file, keys),
-              dryRun,
-              report);
-      restore.restoreRetainedTombstones(file);
-      restore.comparePages(file);
-      restore.finishDirectories();
-      restore.findShadowedObjects(restore.bucket.getUncomparedPrefixes());
-      restore.restoreOwnedKeys(file);
-      restore.finishRestore();
+    BackupHeader header = BackupReader.verifyFile(file);
+    var attempt =
+        new RestoreAttempt(dryRun ? DryRunConnection.open(connection, header) : connection);
+    verifySegments(attempt, file);
+    Takeover takeover = dryRun ? DryRunConnection.TAKEOVER : attempt.takeOverBucket(header);
+    restoreVerifiedFile(attempt, takeover, header, file, report);
+  }
+
+  /**
+   * Restores the newest backup in the bucket. A listing can omit it for a lag bound, and the old
+   * cluster can finish one until it stops, so the choice is made again after the takeover's wait.
+   */
+  public static void restoreLatest(BackupConnection connection, Consumer<Difference> report)
+      throws IOException {
+    var backups = new BucketBackups(connection);
+    var attempt = new RestoreAttempt(connection);
+    Path file = Files.createTempFile("listguard-", ".backup");
+    try {
+      String listedName = backups.findLatestName();
+      BackupHeader header = downloadAndVerify(attempt, listedName, file);
+      Takeover takeover = attempt.takeOverBucket(LATEST_BACKUP_ID, header.getIncarnation());
+      String latestName = backups.findLatestName();
+      if (!latestName.equals(listedName)) {
+        header = downloadAndVerify(attempt, latestName, file);
+        DryRunConnection.checkBackupIncarnation(connection, header.getIncarnation());
+      }
+      restoreVerifiedFile(attempt, takeover, header, file, report);
+    } finally {
+      Files.delete(file);
     }
+  }
+
+  private static BackupHeader downloadAndVerify(BackupConnection cluster, String name, Path file)
+      throws IOException {
+    new BucketBackups(cluster).downloadFile(name, file);
+    BackupHeader header = BackupReader.verifyFile(file);
+    verifySegments(cluster, file);
+    return header;
+  }
+
+  private static void restoreVerifiedFile(
+      RestoreAttempt attempt,
+      Takeover takeover,
+      BackupHeader header,
+      Path file,
+      Consumer<Difference> report)
+      throws IOException {
+    attempt.endEarlierWork(takeover, keys -> selectPendingKeys(file, keys));
+    try (var retainedObjects = new RetainedObjects()) {
+      new Restore(attempt, takeover, header, retainedObjects, report).restoreFile(file);
+    }
+  }
+
+  /** The file's checksum covers the segments that are inside it. */
+  private static void verifySegments(BackupConnection cluster, Path file) throws IOException {
+    List<BackupSegment> segments = new ArrayList<>();
+    BackupReader.readFile(
+        file,
+        page ->
+            SegmentStore.findSegment(page)
+                .filter(BackupSegment::hasObjectKey)
+                .ifPresent(segment -> segments.add(segment.toBuilder().clearSubtrees().build())));
+    if (segments.isEmpty()) {
+      return;
+    }
+    var workers = WorkerPool.openForRestore(cluster);
+    var verifications = TaskRunner.withWorkers(cluster.getExecutor(), workers);
+    for (BackupSegment segment : segments) {
+      verifications.startTask(
+          () -> {
+            workers.runTask(BackupTask.newBuilder().setVerifySegment(segment));
+            return List.of();
+          });
+    }
+    verifications.awaitTasks();
+    cluster.reportProgress("Verified " + segments.size() + " segments");
+  }
+
+  private void restoreFile(Path file) throws IOException {
+    var workers = WorkerPool.openForRestore(connection);
+    var segments =
+        new SegmentRestorer(connection, workers, header, bucket, retainedObjects, report);
+    var segmentTasks = TaskRunner.withWorkers(connection.getExecutor(), workers);
+    restoreRetainedTombstones(file);
+    comparePages(file, segments, segmentTasks);
+    finishDirectories();
+    findShadowedObjects(bucket.getUncomparedPrefixes());
+    restoreOwnedKeys(file, segments, segmentTasks);
+    finishRestore();
   }
 
   /** Leaves the root merged with the bucket, and gives staging and shadowed objects entries. */
@@ -116,52 +201,16 @@ public final class Restore {
   public static void recoverFromBucket(
       BackupConnection connection, boolean dryRun, Consumer<Difference> report) throws IOException {
     var header = BackupHeader.newBuilder().setCutoffEpochSecond(Long.MAX_VALUE).build();
+    var attempt =
+        new RestoreAttempt(dryRun ? DryRunConnection.open(connection, header) : connection);
+    Takeover takeover = dryRun ? DryRunConnection.TAKEOVER : attempt.takeOverBucket(header);
+    attempt.endEarlierWork(takeover, keys -> Set.of());
     try (var retainedObjects = new RetainedObjects()) {
-      var restore =
-          new Restore(connection, header, retainedObjects, keys -> Set.of(), dryRun, report);
+      var restore = new Restore(attempt, takeover, header, retainedObjects, report);
       restore.finishDirectories();
       restore.findShadowedObjects(Set.of(""));
       restore.finishRestore();
     }
-  }
-
-  /** Returns once the bucket no longer changes. */
-  private Takeover takeOverBucket(UnfinishedUploads.KeySelector selector) throws IOException {
-    String backupId = header.getIncarnation() + "-" + header.getTimestamp();
-    Takeover takeover =
-        connection
-            .sendRequest(
-                BackupRequest.newBuilder()
-                    .setBeginRestore(backupId)
-                    .setBackupIncarnation(header.getIncarnation()))
-            .getTakeover();
-    Duration delay = Duration.ofMillis(takeover.getDelayMillis());
-    connection.reportProgress(
-        "Took the bucket over. Waiting "
-            + Units.formatDuration(delay)
-            + " for the last requests of the old cluster");
-    connection.sleep(delay);
-    List<String> ownerKeys =
-        bucket.listObjects(BackupSupport.OWNERSHIP_PREFIX).stream()
-            .map(ObjectSummary::key)
-            .filter(OwnershipObjects::isOwnershipKey)
-            .toList();
-    if (!ownerKeys.equals(List.of(takeover.getOwnershipKey()))) {
-      throw new IOException(
-          "Expected the ownership object '%s', but found %s. Check that LISTGUARD_BUCKET is the cluster's bucket and that no other restore runs, then try again"
-              .formatted(takeover.getOwnershipKey(), ownerKeys));
-    }
-    new UnfinishedUploads(connection, takeover).endUploads(selector);
-    eraseEarlierAttempts();
-    return takeover;
-  }
-
-  private void eraseEarlierAttempts() throws IOException {
-    boolean erased;
-    do {
-      erased = connection.sendRequest(BackupRequest.newBuilder().setErasePage(true)).getErased();
-    } while (erased);
-    connection.advancePhase();
   }
 
   /** Returns those of {@code keys} that are the natural keys of files with another object. */
@@ -186,7 +235,8 @@ public final class Restore {
     return selected;
   }
 
-  private void restoreOwnedKeys(Path file) throws IOException {
+  private void restoreOwnedKeys(Path file, SegmentRestorer segments, TaskRunner segmentTasks)
+      throws IOException {
     BackupReader.readFile(
         file,
         page -> {
@@ -200,8 +250,16 @@ public final class Restore {
                   return List.of();
                 });
           }
+          if (page.getRows().hasOwnedKeySegment()) {
+            segmentTasks.startTask(
+                () -> {
+                  segments.restoreOwnedKeys(page.getRows().getOwnedKeySegment());
+                  return List.of();
+                });
+          }
         });
     tasks.awaitTasks();
+    segmentTasks.awaitTasks();
   }
 
   private void restoreRetainedTombstones(Path file) throws IOException {
@@ -210,6 +268,7 @@ public final class Restore {
         page -> {
           bucket.addRows(page);
           if (page.getRows().getRetainedKeysCount() > 0) {
+            retainedObjects.addTombstones(page.getRows().getRetainedKeysList());
             sendRows(page.getRows(), /* followsPrunes= */ false);
           }
         });
@@ -239,41 +298,69 @@ public final class Restore {
     connection.sendRequest(BackupRequest.newBuilder().setRestoreRows(rows));
   }
 
-  private void comparePages(Path file) throws IOException {
+  private void comparePages(Path file, SegmentRestorer segments, TaskRunner segmentTasks)
+      throws IOException {
     Map<Long, DirectoryRestore> incomplete = new HashMap<>(Map.of(DirectoryIds.ROOT, root));
     BackupReader.readFile(
         file,
         page -> {
-          if (page.hasRows()) {
-            return;
-          }
-          DirectoryRestore directory = incomplete.get(page.getDirectoryId());
-          if (directory == null) {
-            throw new IOException(file + " has no entry for directory " + page.getDirectoryId());
-          }
-          directory.addPage(page, incomplete::put);
-          if (!page.hasNextRequest()) {
-            incomplete.remove(page.getDirectoryId());
-            tasks.startTask(createComparison(directory));
+          if (page.hasSegment()) {
+            List<DirectoryRestore> tops = new ArrayList<>();
+            for (long id : page.getSegment().getSubtrees().getTopDirectoryIdsList()) {
+              tops.add(takeDirectory(incomplete, id, file));
+            }
+            segmentTasks.startTask(() -> restoreSubtrees(segments, page.getSegment(), tops));
+          } else if (!page.hasRows()) {
+            DirectoryRestore directory = takeDirectory(incomplete, page.getDirectoryId(), file);
+            directory.addPage(page, incomplete::put);
+            if (page.hasNextRequest()) {
+              incomplete.put(page.getDirectoryId(), directory);
+            } else {
+              tasks.startTask(createComparison(directory));
+            }
           }
         });
     tasks.awaitTasks();
+    segmentTasks.awaitTasks();
+    // A worker that was given up may still run.
+    connection.advancePhase();
     if (!incomplete.isEmpty()) {
       throw new IOException(file + " lacks pages of " + incomplete.size() + " directories");
     }
   }
 
+  private static DirectoryRestore takeDirectory(
+      Map<Long, DirectoryRestore> incomplete, long directoryId, Path file) throws IOException {
+    DirectoryRestore directory = incomplete.remove(directoryId);
+    if (directory == null) {
+      throw new IOException(file + " has no entry for directory " + directoryId);
+    }
+    return directory;
+  }
+
+  /** The parent's own task reports its failure. */
+  private List<TaskRunner.Task> restoreSubtrees(
+      SegmentRestorer segments, BackupSegment segment, List<DirectoryRestore> tops)
+      throws IOException {
+    DirectoryRestore parent = tops.get(0).getParent();
+    return parent.awaitComparison()
+        ? segments.restoreSubtrees(segment, parent, tops, this::countDirectories).stream()
+            .map(this::createComparison)
+            .toList()
+        : List.of();
+  }
+
   private TaskRunner.Task createComparison(DirectoryRestore directory) {
     return () -> {
       List<DirectoryRestore> discovered = directory.compareWithBucket();
-      countDirectory();
+      countDirectories(1);
       return discovered.stream().map(this::createComparison).toList();
     };
   }
 
-  private void countDirectory() {
-    long count = directoryCount.incrementAndGet();
-    if (count % DIRECTORIES_PER_PROGRESS_REPORT == 0) {
+  private void countDirectories(long addedCount) {
+    long count = directoryCount.addAndGet(addedCount);
+    if (count % DIRECTORIES_PER_PROGRESS_REPORT < addedCount) {
       connection.reportProgress("Compared " + count + " directories with the bucket");
     }
   }
@@ -288,7 +375,7 @@ public final class Restore {
   private TaskRunner.Task createScan(String prefix) {
     return () -> {
       List<String> children = new ShadowedObjectScanner(bucket).scanLevel(prefix);
-      countDirectory();
+      countDirectories(1);
       return children.stream().map(this::createScan).toList();
     };
   }

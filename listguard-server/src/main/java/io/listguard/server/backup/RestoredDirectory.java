@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.listguard.objectstore.ObjectSummary;
-import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
@@ -22,7 +21,12 @@ final class RestoredDirectory {
   private static final int MAX_PAGE_SLOTS = 1024;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  private final BackupConnection connection;
+  interface PageSender {
+    /** Returns the id of the page's subdirectory, of which it has at most one. */
+    long sendPage(RestoredPage.Builder page) throws IOException;
+  }
+
+  private final PageSender sender;
   private final StagingCopier copier;
   private final @Nullable RestoredDirectory parent;
   private final String name;
@@ -34,17 +38,18 @@ final class RestoredDirectory {
   private final RestoredPage.Builder page = RestoredPage.newBuilder();
   private int pageBytes;
   private volatile long id;
+  private volatile boolean createdByWorker;
   private volatile boolean changed;
   private volatile boolean replaced;
 
   private RestoredDirectory(
-      BackupConnection connection,
+      PageSender sender,
       StagingCopier copier,
       @Nullable RestoredDirectory parent,
       String name,
       Entry entry) {
     this.copier = copier;
-    this.connection = connection;
+    this.sender = sender;
     this.parent = parent;
     this.name = name;
     modificationTimeMillis = entry.getModificationTimeMillis();
@@ -57,12 +62,12 @@ final class RestoredDirectory {
         parent == null || (parent.backed && entry.getDirectory().getBackingPrefix().equals(prefix));
   }
 
-  static RestoredDirectory openRoot(BackupConnection connection, StagingCopier copier) {
-    return new RestoredDirectory(connection, copier, null, "", Entry.getDefaultInstance());
+  static RestoredDirectory openRoot(PageSender sender, StagingCopier copier) {
+    return new RestoredDirectory(sender, copier, null, "", Entry.getDefaultInstance());
   }
 
   RestoredDirectory resolveChild(String childName, Entry entry) {
-    return new RestoredDirectory(connection, copier, this, childName, entry);
+    return new RestoredDirectory(sender, copier, this, childName, entry);
   }
 
   String getPrefix() {
@@ -75,7 +80,17 @@ final class RestoredDirectory {
   }
 
   boolean isCreated() {
-    return id != 0;
+    return id != 0 || createdByWorker;
+  }
+
+  /** Records that a worker has written all of this directory, which then takes no more pages. */
+  void recordWorkerCreation() throws IOException {
+    requireNonNull(parent).createIfAbsent();
+    createdByWorker = true;
+  }
+
+  boolean hasLostFile() {
+    return changed;
   }
 
   /** Records that the bucket has lost a file that the backup has at or under this directory. */
@@ -174,8 +189,6 @@ final class RestoredDirectory {
   private long sendPage(RestoredPage.Builder contents) throws IOException {
     createIfAbsent();
     contents.setDirectoryId(id).setPrefix(prefix);
-    return connection
-        .sendRequest(BackupRequest.newBuilder().setWritePage(contents))
-        .getDirectoryId();
+    return sender.sendPage(contents);
   }
 }

@@ -1,5 +1,6 @@
 package io.listguard.server.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowPage;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A backup's retained tombstones of objects, by key, in a temporary directory. There is one for
@@ -33,10 +35,10 @@ final class RetainedObjects implements Closeable {
 
   RetainedObjects() throws IOException {}
 
-  /** One thread calls it at a time. */
+  /** Skips the tombstones of prefixes. One thread calls it at a time. */
   void addTombstones(List<RetainedKey> tombstones) {
     Map<String, RowPage.Builder> pagesByKey = new HashMap<>();
-    for (RetainedKey tombstone : tombstones) {
+    for (RetainedKey tombstone : Iterables.filter(tombstones, key -> !key.getPrefix())) {
       pagesByKey
           .computeIfAbsent(tombstone.getKey(), key -> readPage(key).toBuilder())
           .addRetainedKeys(tombstone.toBuilder().clearKey());
@@ -49,6 +51,25 @@ final class RetainedObjects implements Closeable {
   /** Returns the tombstones of {@code objectKey}, without their keys. */
   List<RetainedKey> listTombstones(String objectKey) {
     return readPage(objectKey).getRetainedKeysList();
+  }
+
+  /**
+   * Visits the tombstones under a directory's {@code prefix} until {@code visitor} returns false.
+   */
+  void visitTombstones(String prefix, Predicate<RetainedKey> visitor) {
+    rows.scan(
+        encodeKey(prefix),
+        encodeKey(getPrefixEnd(prefix)),
+        row -> {
+          String key = row.key().substring(1).toStringUtf8();
+          return Rows.parse(RowPage.parser(), row.value()).getRetainedKeysList().stream()
+              .allMatch(tombstone -> visitor.test(tombstone.toBuilder().setKey(key).build()));
+        });
+  }
+
+  /** Returns the first key after those under {@code prefix}, which ends in a slash. */
+  static String getPrefixEnd(String prefix) {
+    return prefix.substring(0, prefix.length() - 1) + (char) ('/' + 1);
   }
 
   private RowPage readPage(String objectKey) {

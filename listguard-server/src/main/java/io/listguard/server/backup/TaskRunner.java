@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutorCompletionService;
 
 /** Runs blocking tasks, and those that they return, a few at a time and the newest first. */
 final class TaskRunner {
-  private static final int MAX_RUNNING_TASKS = 16;
+  private static final int MAX_LOCAL_TASK_COUNT = 16;
 
   interface Task {
     /** Returns the tasks that follow from this one. */
@@ -22,16 +22,27 @@ final class TaskRunner {
 
   private final ExecutorCompletionService<List<Task>> completions;
   private final Deque<Task> pending = new ArrayDeque<>();
+  private final int maxRunningCount;
   private int runningCount;
 
   TaskRunner(Executor executor) {
+    this(executor, MAX_LOCAL_TASK_COUNT);
+  }
+
+  private TaskRunner(Executor executor, int maxRunningCount) {
     completions = new ExecutorCompletionService<>(executor);
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  /** Returns a runner with enough tasks to keep {@code workers} busy. */
+  static TaskRunner withWorkers(Executor executor, WorkerPool workers) {
+    return new TaskRunner(executor, MAX_LOCAL_TASK_COUNT + workers.getWorkerCount());
   }
 
   /** Returns once {@code task} has started. Throws the failure of an earlier task. */
   void startTask(Task task) throws IOException {
     pending.push(task);
-    runUntilAtMost(MAX_RUNNING_TASKS);
+    runUntilAtMost(maxRunningCount);
   }
 
   void awaitTasks() throws IOException {
@@ -40,7 +51,7 @@ final class TaskRunner {
 
   private void runUntilAtMost(int unfinishedCount) throws IOException {
     while (!pending.isEmpty() || runningCount > unfinishedCount) {
-      if (!pending.isEmpty() && runningCount < MAX_RUNNING_TASKS) {
+      if (!pending.isEmpty() && runningCount < maxRunningCount) {
         var unused = completions.submit(pending.pop()::run);
         runningCount++;
       } else {

@@ -15,6 +15,7 @@ import io.listguard.protocol.wire.PendingImports;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
+import io.listguard.protocol.wire.StoredRows;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.FallbackCopy;
@@ -35,8 +36,11 @@ import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.KeyBuilder;
+import io.listguard.server.index.format.PackedKeys;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.RowQuery;
+import io.listguard.server.storage.Row;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +62,11 @@ public final class BackupRows {
           Table.CLAIM,
           Table.OWNED_OBJECT,
           Table.RETAINED_TOMBSTONE);
+
+  /** The {@code table_index} of the ownership rows. */
+  public static final int OWNED_TABLE_INDEX = TABLES.indexOf(Table.OWNED_OBJECT);
+
+  private static final int STORED_PAGE_BYTES = 128 << 10;
 
   public static final RowCursor RETAINED_CURSOR =
       RowCursor.newBuilder().setTableIndex(TABLES.indexOf(Table.RETAINED_TOMBSTONE)).build();
@@ -200,6 +209,34 @@ public final class BackupRows {
   /** Reads the page of {@code request}, which has a cursor, from one partition. */
   public CompletableFuture<BackupPage> readPage(BackupPageRequest request) {
     RowCursor cursor = request.getCursor();
+    return rowFinder
+        .runQueries(cursor.getPartition(), List.of(createQuery(cursor)))
+        .thenApply(results -> toPage(request, results.get(0)));
+  }
+
+  /** A block is never parted from its patch, since only one read has both in the same state. */
+  public CompletableFuture<StoredRows> readStoredRows(RowCursor cursor) {
+    RowQuery query =
+        createQuery(cursor).toBuilder()
+            .setStored(true)
+            .setValueByteLimit(STORED_PAGE_BYTES)
+            .build();
+    return index
+        .takeTimestamp()
+        .thenCompose(now -> index.readRows(cursor.getPartition(), List.of(query), now))
+        .thenApply(
+            results -> {
+              List<Row> rows = results.get(0);
+              boolean mayLackPatch =
+                  rows.size() > 1 && PackedKeys.isBlockKey(rows.get(rows.size() - 1).key());
+              var page = StoredRows.newBuilder();
+              rows.subList(0, rows.size() - (mayLackPatch ? 1 : 0))
+                  .forEach(row -> page.addKeys(row.key()).addValues(row.value()));
+              return page.build();
+            });
+  }
+
+  private RowQuery createQuery(RowCursor cursor) {
     int partitionCount = index.getPartitionCount();
     if (cursor.getPartition() < 0
         || cursor.getPartition() >= partitionCount
@@ -212,11 +249,7 @@ public final class BackupRows {
     }
     KeyBuilder table = TABLES.get(cursor.getTableIndex()).newKey();
     ByteString start = table.build().concat(cursor.getStartKey());
-    return rowFinder
-        .runQueries(
-            cursor.getPartition(),
-            List.of(RowFinder.createRangeQuery(start, table.buildPrefixEnd(), PAGE_SIZE)))
-        .thenApply(results -> toPage(request, results.get(0)));
+    return RowFinder.createRangeQuery(start, table.buildPrefixEnd(), PAGE_SIZE);
   }
 
   private BackupPage toPage(BackupPageRequest request, List<StoredRow> rows) {
@@ -302,21 +335,29 @@ public final class BackupRows {
   /**
    * Retains a tombstone for each of {@code ownedKeys} whose object the old cluster has deleted,
    * since no claim of this cluster will. An object that exists may have been left to a merged
-   * directory.
+   * directory. Returns the keys that have no ownership row.
    */
-  CompletableFuture<Void> retainDeleted(
+  CompletableFuture<List<String>> retainDeleted(
       List<String> ownedKeys, long cutoffSecond, Consumer<Transaction> precondition) {
     return rowFinder
         .findRows(ownedKeys, rowKeys::locateOwnershipRow)
+        .thenApply(
+            restored -> ownedKeys.stream().filter(key -> !restored.containsKey(key)).toList())
         .thenCompose(
-            restored ->
-                Futures.filterAll(
-                    ownedKeys.stream().filter(key -> !restored.containsKey(key)).toList(),
-                    key -> probe.findHead(key).thenApply(Optional::isEmpty)))
-        .thenCompose(
-            deleted ->
-                retainedTombstones.retainObjects(
-                    Maps.toMap(deleted, key -> cutoffSecond), precondition));
+            unowned ->
+                Futures.filterAll(unowned, key -> probe.findHead(key).thenApply(Optional::isEmpty))
+                    .thenCompose(
+                        deleted ->
+                            retainedTombstones.retainObjects(
+                                Maps.toMap(deleted, key -> cutoffSecond), precondition))
+                    .thenApply(unused -> unowned));
+  }
+
+  /** Adds the key of an ownership row, which spells it as a retained tombstone does. */
+  public static void addOwnedKey(RowPage.Builder page, RowAddress address) {
+    Optional.of(ReconcilerKeys.getRetainedKey(new StoredRow(address, ByteString.EMPTY)))
+        .filter(StagingKeys::isNaturalKey)
+        .ifPresent(page::addOwnedKeys);
   }
 
   private static void addRow(RowPage.Builder page, StoredRow row) {
@@ -348,10 +389,7 @@ public final class BackupRows {
           .setCreatedTimestamp(tombstone.getCreatedTimestamp())
           .setOnlyAtPath(tombstone.getOnlyAtPath());
     } else {
-      // An ownership row spells its key as a retained tombstone does.
-      Optional.of(ReconcilerKeys.getRetainedKey(row))
-          .filter(StagingKeys::isNaturalKey)
-          .ifPresent(page::addOwnedKeys);
+      addOwnedKey(page, row.address());
     }
   }
 

@@ -459,7 +459,6 @@ public final class Reconciler implements AutoCloseable {
 
   public BackupSupport getBackupSupport() {
     return new BackupSupport(
-        scheduler,
         index,
         rowKeys,
         recorder,

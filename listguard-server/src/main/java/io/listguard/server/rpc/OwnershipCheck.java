@@ -1,6 +1,7 @@
 package io.listguard.server.rpc;
 
 import io.listguard.protocol.rpc.RpcMessage;
+import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.Principal;
 import io.listguard.protocol.wire.Request;
 import io.listguard.protocol.wire.Response;
@@ -21,10 +22,18 @@ public record OwnershipCheck(Supplier<CompletableFuture<Void>> check, RequestHan
         : next.handle(principal, request);
   }
 
+  /** Returns whether {@code request} is a step of a backup, and not of a restore. */
+  public static boolean readsIndex(BackupRequest request) {
+    return switch (request.getOperationCase()) {
+      case BEGIN_BACKUP, READ_PAGE, READ_PAGES, READ_DIRECTORY_STATES, READ_STORED_OWNED_ROWS ->
+          true;
+      default -> false;
+    };
+  }
+
   private static boolean needsCheck(Request request) {
     return request.hasWatchPath()
-        || request.getBackup().hasBeginBackup()
-        || request.getBackup().hasReadPage()
+        || readsIndex(request.getBackup())
         || request.getAdmin().hasProtect()
         || request.getAdmin().hasUnprotectPath()
         || request.getAdmin().hasListProtectedPath();

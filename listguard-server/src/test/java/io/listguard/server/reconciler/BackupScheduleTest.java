@@ -33,7 +33,7 @@ class BackupScheduleTest {
 
   private List<String> listBackupKeys() {
     return fixture.bucket.getContents().keySet().stream()
-        .filter(key -> key.startsWith(PREFIX))
+        .filter(key -> key.startsWith(PREFIX) && !key.startsWith(PREFIX + "segments/"))
         .sorted()
         .toList();
   }
@@ -95,6 +95,44 @@ class BackupScheduleTest {
     fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
     assertThat(listBackupKeys()).hasSize(2).isEqualTo(keys);
     assertThat(connection.callStore(store -> store.listUploads(PREFIX, null)).uploads()).isEmpty();
+  }
+
+  @Test
+  void theLatestBackupIsRestoredAlthoughTheStoreDidNotListItAtFirst() throws IOException {
+    fixture.createDirectory("/deleted");
+    backups.writeBackup("first.backup");
+    fixture.bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));
+    fixture.world.runFor(INTERVAL);
+    fixture.deletePath("/deleted");
+    fixture.createDirectory("/created");
+    backups.writeBackup("second.backup");
+    fixture.killCluster();
+    fixture.startEmptyCluster(2);
+    assertThat(backups.findLatestName()).isEqualTo("first.backup");
+
+    Restore.restoreLatest(connection, difference -> {});
+
+    assertThat(fixture.listKeys()).contains("created/").doesNotContain("deleted/");
+  }
+
+  @Test
+  void aClusterThatRefusesEveryRequestChangesNoBackup() throws IOException {
+    schedule.pollBucket();
+    pollAfterInterval();
+    for (int i = 0; i < 3; i++) {
+      backups.uploadBackup("scheduled-successor-" + i + ".backup", output -> 0);
+    }
+    connection.callStore(
+        store -> store.createUpload(PREFIX + "scheduled-successor", ObjectMetadata.EMPTY, null));
+    List<String> keys = listBackupKeys();
+    connection.remainingRequestCount = 0;
+    fixture.world.runFor(ReconcilerFixture.LAG.multipliedBy(2));
+
+    assertThatThrownBy(schedule::pollBucket).as("the retention").hasMessage("interrupted");
+    assertThatThrownBy(this::pollAfterInterval).as("a due backup").hasMessage("interrupted");
+
+    assertThat(listBackupKeys()).isEqualTo(keys);
+    assertThat(connection.callStore(store -> store.listUploads(PREFIX, null)).uploads()).hasSize(1);
   }
 
   @Test

@@ -69,6 +69,7 @@ class RestoreModelTest {
             seed % 2 == 0 ? 2 : 100,
             Map.of("reconciler.upload-lease-percent", "1000", "reconciler.ownership-grace", "10s"),
             bucket -> {});
+    connection.maxSegmentEntryCount = List.of(2, 5, 1000).get(seed % 3);
     workload = new RestoreWorkload(fixture, random);
     try {
       Path file = directory.resolve("backup");

@@ -529,7 +529,7 @@ class RestoreTest extends RandomWorkloadTestBase {
     rows.getPageBuilder().addOwnedKeys("deleted");
     CompletableFuture<?> result =
         switch (operation) {
-          case "write_page" -> support.writePage(page.build(), precondition);
+          case "write_page" -> support.writePages(List.of(page.build()), precondition);
           case "restore_rows" -> support.writeRows(rows.build(), precondition);
           default -> support.finishRestore(() -> completedFuture(null), precondition);
         };

@@ -10,10 +10,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a backup or a restore over an inspector's connections, and logs its progress. */
-record InspectorBackupConnection(ClusterInspector inspector, Executor threads, Findings findings)
+public record InspectorBackupConnection(
+    ClusterInspector inspector, Executor threads, Consumer<String> progressLog)
     implements BackupConnection {
   @Override
   public BackupResponse sendRequest(BackupRequest.Builder request) throws IOException {
@@ -41,6 +43,6 @@ record InspectorBackupConnection(ClusterInspector inspector, Executor threads, F
 
   @Override
   public void reportProgress(String message) {
-    findings.logEvent(message);
+    progressLog.accept(message);
   }
 }

@@ -152,7 +152,7 @@ final class RestoreRun {
   }
 
   private InspectorBackupConnection connectTo(ClusterInspector inspector) {
-    return new InspectorBackupConnection(inspector, workload.getThreads(), findings);
+    return new InspectorBackupConnection(inspector, workload.getThreads(), findings::logEvent);
   }
 
   /** Makes a few calls and leaves the subtree, so that the backup finds some at every stage. */

@@ -6,6 +6,8 @@ import io.listguard.server.storage.ReplicaRows;
 import io.listguard.server.storage.Row;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record PackedRows(ReplicaRows storedRows) implements ReplicaRows {
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+  /**
+   * Visits the rows that one stored row stands for: a block's, none for a patch, or else itself.
+   *
+   * @param valueGetter returns the stored value of a key, in the same state as {@code stored}
+   */
+  public static void expandRow(
+      Row stored, Function<ByteString, @Nullable ByteString> valueGetter, Consumer<Row> visitor) {
+    ByteString key = stored.key();
+    if (PackedKeys.isBlockKey(key)) {
+      new StoredBlock(key, stored.value(), valueGetter.apply(PackedKeys.getPatchKey(key)))
+          .visitRows(
+              new byte[0],
+              key.toByteArray(),
+              row -> {
+                visitor.accept(row);
+                return true;
+              });
+    } else if (!PackedKeys.isPatchKey(key)) {
+      visitor.accept(stored);
+    }
+  }
 
   @Override
   public long getAppliedIndex() {

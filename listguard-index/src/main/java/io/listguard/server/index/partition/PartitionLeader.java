@@ -20,6 +20,7 @@ import io.listguard.server.index.format.FirstRowReader;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.PreparedRows;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.packed.PackedRows;
 import io.listguard.server.index.proto.DirectoryQueries;
 import io.listguard.server.index.proto.PartitionProgress;
 import io.listguard.server.index.proto.PartitionRequest;
@@ -378,8 +379,9 @@ public final class PartitionLeader {
     } else {
       var remainingBytes =
           new AtomicLong(query.hasValueByteLimit() ? query.getValueByteLimit() : Long.MAX_VALUE);
-      leadership
-          .getRows()
+      (query.getStored() && leadership.getRows() instanceof PackedRows packed
+              ? packed.storedRows()
+              : leadership.getRows())
           .scan(
               query.getStartKey(),
               query.getEndKey(),
