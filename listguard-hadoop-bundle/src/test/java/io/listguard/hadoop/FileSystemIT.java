@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import io.listguard.common.Futures;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
@@ -62,6 +63,28 @@ class FileSystemIT {
         .containsExactly(expected);
     Path unqualified = Path.getPathWithoutSchemeAndAuthority(expected);
     assertThat(fileSystem.getFileStatus(unqualified).getPath()).isEqualTo(expected);
+  }
+
+  @Test
+  void snapshotOutlastsTheReplacementOfItsDirectory() throws IOException {
+    createFile(fileSystem, toPath("table/day=1/part"), false, new byte[] {1});
+    Path snapshot = fileSystem.createSnapshot(toPath("table"));
+    fileSystem.delete(toPath("table"), true);
+    createFile(fileSystem, toPath("table/day=1/part"), false, new byte[] {2});
+
+    Path file = new Path(snapshot, "day=1/part");
+    assertThat(snapshot.getParent()).isEqualTo(toPath("table/.snapshot"));
+    assertThat(fileSystem.listFiles(snapshot, true).next().getPath()).isEqualTo(file);
+    assertThat(fileSystem.globStatus(new Path(snapshot, "*/*")))
+        .extracting(FileStatus::getPath)
+        .containsExactly(file);
+    try (InputStream input = fileSystem.open(file)) {
+      assertThat(input.readAllBytes()).containsExactly(1);
+    }
+    assertThat(fileSystem.getContentSummary(toPath("table")).getFileCount()).isOne();
+
+    fileSystem.deleteSnapshot(toPath("table"), snapshot.getName());
+    assertThat(fileSystem.exists(snapshot)).isFalse();
   }
 
   @Test

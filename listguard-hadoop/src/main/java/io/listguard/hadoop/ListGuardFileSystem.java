@@ -13,12 +13,18 @@ import io.listguard.client.listing.TreeSize;
 import io.listguard.hadoop.common.HadoopErrors;
 import io.listguard.hadoop.common.QueryEngine;
 import io.listguard.hadoop.merge.StockJobCommit;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -52,6 +58,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize() before any other method.
 public class ListGuardFileSystem extends FileSystem {
   public static final String SCHEME = "listguard";
+
+  /** As in HDFS, but in UTC. */
+  private static final DateTimeFormatter DEFAULT_SNAPSHOT_NAME =
+      DateTimeFormatter.ofPattern("'s'yyyyMMdd-HHmmss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private static final long DEFAULT_BLOCK_SIZE = 128 << 20;
   private static final int MAX_RENAME_ATTEMPTS = 1000;
@@ -455,6 +465,32 @@ public class ListGuardFileSystem extends FileSystem {
     String target = toClientPath(path);
     try {
       return getClient().list(target, options);
+    } catch (ListGuardException e) {
+      throw HadoopErrors.translateFailure(e, target);
+    }
+  }
+
+  @Override
+  public Path createSnapshot(Path path, @Nullable String snapshotName) throws IOException {
+    statistics.incrementWriteOps(1);
+    String target = toClientPath(path);
+    String name = snapshotName == null ? DEFAULT_SNAPSHOT_NAME.format(Instant.now()) : snapshotName;
+    try {
+      getClient().getHistoryClient().createSnapshot(target, name, Duration.ZERO);
+    } catch (ListGuardException e) {
+      throw HadoopErrors.translateFailure(e, target);
+    }
+    return new Path(
+        makeQualified(path),
+        new Path(null, null, NamespacePath.SNAPSHOT_DIRECTORY_NAME + "/" + name));
+  }
+
+  @Override
+  public void deleteSnapshot(Path path, String snapshotName) throws IOException {
+    statistics.incrementWriteOps(1);
+    String target = toClientPath(path);
+    try {
+      getClient().getHistoryClient().deleteSnapshot(target, snapshotName);
     } catch (ListGuardException e) {
       throw HadoopErrors.translateFailure(e, target);
     }

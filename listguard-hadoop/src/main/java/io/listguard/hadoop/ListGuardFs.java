@@ -15,6 +15,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
+import org.jspecify.annotations.Nullable;
 
 /** ListGuard for {@code FileContext}. It replaces the defaults that check first and then act. */
 public final class ListGuardFs extends DelegateToFileSystem {
@@ -64,6 +65,16 @@ public final class ListGuardFs extends DelegateToFileSystem {
   @Override
   public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path) throws IOException {
     return FileContextListing.listLocatedStatus(fileSystem, path);
+  }
+
+  @Override
+  public Path createSnapshot(Path path, @Nullable String snapshotName) throws IOException {
+    return fileSystem.createSnapshot(path, snapshotName);
+  }
+
+  @Override
+  public void deleteSnapshot(Path path, String snapshotName) throws IOException {
+    fileSystem.deleteSnapshot(path, snapshotName);
   }
 
   /** The client validates names, and allows the colon that Hadoop's default refuses. */

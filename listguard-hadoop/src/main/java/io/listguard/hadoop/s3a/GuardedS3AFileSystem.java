@@ -274,6 +274,22 @@ public class GuardedS3AFileSystem extends S3AFileSystem implements GuardedPaths.
   }
 
   @Override
+  public Path createSnapshot(Path path, @Nullable String snapshotName) throws IOException {
+    return guarded == null
+        ? super.createSnapshot(path, snapshotName)
+        : guarded.createSnapshot(path, snapshotName);
+  }
+
+  @Override
+  public void deleteSnapshot(Path path, String snapshotName) throws IOException {
+    if (guarded == null) {
+      super.deleteSnapshot(path, snapshotName);
+    } else {
+      guarded.deleteSnapshot(path, snapshotName);
+    }
+  }
+
+  @Override
   public ContentSummary getContentSummary(Path path) throws IOException {
     return guarded == null ? super.getContentSummary(path) : guarded.getContentSummary(path);
   }

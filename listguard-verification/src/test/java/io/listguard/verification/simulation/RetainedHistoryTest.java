@@ -13,6 +13,7 @@ import io.listguard.client.HistoryClient;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
@@ -21,6 +22,9 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.RemovedItem;
+import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.PartitionRequest;
+import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.verification.history.History;
@@ -227,6 +231,58 @@ class RetainedHistoryTest {
         "would hide");
     assertRefused(
         client.listAsync(NamespacePath.HISTORY.toString()), ErrorCode.INVALID_ARGUMENT, "reserved");
+  }
+
+  @Test
+  void createThatReachesItsLeaderAfterASnapshotIsNotInIt() {
+    List<String> directories = IntStream.range(0, 8).mapToObj(number -> "/t/" + number).toList();
+    directories.forEach(path -> putFile(path + "/first", "first"));
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(
+            MessageGates.Message.ofKind(PartitionRequest.BodyCase.OPERATION)::equals);
+    CompletableFuture<Void> puts =
+        Futures.runAll(
+            directories,
+            path -> client.putAsync(path + "/late", new byte[0], CreateOptions.OVERWRITE));
+    world.runUntil(gate::hasMessages, LAG);
+    createSnapshot("/t", "s");
+    List<String> keys = listKeys("/t/.snapshot/s", ListOptions.RECURSIVE);
+    assertThat(puts).isNotDone();
+
+    gate.releaseMessages();
+    world.await(puts);
+    assertThat(listKeys("/t/.snapshot/s", ListOptions.RECURSIVE)).isEqualTo(keys);
+  }
+
+  @Test
+  void readThatOutlastsItsSnapshotFails() {
+    putFile("/t/f", "f");
+    createSnapshot("/t", "s");
+    delete("/t/f");
+    awaitSweeps();
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(
+            MessageGates.Message.ofKind(PartitionRequest.BodyCase.READ_ROWS)::equals);
+    List<CompletableFuture<Listing>> listings =
+        SimulatedCluster.NODE_IDS.stream()
+            .map(
+                nodeId ->
+                    deployment
+                        .startClient(1, List.of(nodeId), KEEP)
+                        .api()
+                        .listAsync("/t/.snapshot/s"))
+            .toList();
+    world.runFor(Duration.ofMillis(50));
+    gate.stopMatching();
+    List<CompletableFuture<Listing>> delayed =
+        listings.stream().filter(listing -> !listing.isDone()).toList();
+
+    world.await(history.deleteSnapshotAsync("/t", "s"));
+    world.runUntil(() -> deployment.cluster.countRows(Table.DEPARTED_ENTRY) == 0, KEEP);
+    gate.releaseMessages();
+    assertThat(delayed)
+        .isNotEmpty()
+        .allSatisfy(listing -> assertRefused(listing, ErrorCode.NOT_FOUND, "/t/.snapshot/s"));
   }
 
   @Test
