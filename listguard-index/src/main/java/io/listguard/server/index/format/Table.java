@@ -37,7 +37,7 @@ public enum Table {
   FORMAT_3_TOMBSTONE(20),
   /** Only for the migration: (time bucket, directory id, timestamp, name) to the replaced Slot. */
   FORMAT_3_HISTORY(21),
-  /** (timestamp, directory id): shards to remove when the horizon passes. */
+  /** (timestamp, directory id) to further ids: shards to remove when the horizon passes. */
   DROPPED_SHARD(22),
   /** A pinned timestamp to the timestamp of its last renewal. See {@link PinRows}. */
   HISTORY_PIN(120),

@@ -2,6 +2,7 @@ package io.listguard.server.index.partition;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.listguard.protocol.RequestException;
@@ -42,6 +43,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +74,8 @@ final class PartitionBatch {
   private final long horizon;
   private final long timestamp;
   private final Map<Long, ShardWriter> shards = new LinkedHashMap<>();
+  private final Set<Long> droppedIds = new LinkedHashSet<>();
+  private long lastDropTimestamp;
 
   /** {@code timestamp} is the timestamp of the batch's direct writes. */
   PartitionBatch(SlotStore store, LockTable locks, long horizon, long timestamp) {
@@ -149,25 +153,25 @@ final class PartitionBatch {
     }
   }
 
-  /** Deletes the history, logged results and dropped shards below {@code newHorizon}. */
-  void expireBefore(long newHorizon) {
+  /**
+   * Deletes the history and logged results below {@code newHorizon}, and returns the shards to
+   * delete.
+   */
+  @CanIgnoreReturnValue
+  DroppedShards expireBefore(long newHorizon) {
     PinRows.Retention pinned = PinRows.expirePins(rows, newHorizon);
     DirtyShards.expireHistory(rows, ShardRows.readHorizon(rows), newHorizon, pinned);
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
     rows.deleteBelow(Table.REQUEST, newHorizon);
     ResultBlocks.deleteExpired(rows, newHorizon);
     RenameRows.deleteExpired(rows, newHorizon);
-    rows.scan(
-        Table.DROPPED_SHARD.newKey().build(),
-        Table.DROPPED_SHARD.newKey().add(newHorizon).build(),
-        row -> {
-          long directoryId = Rows.getNumber(row.key(), 1);
-          if (!pinned.directoryIds().contains(directoryId)) {
-            rows.delete(row.key());
-            getShard(directoryId).requestDeletion();
-          }
-          return true;
-        });
+    var dropped = new DroppedShards(newHorizon, pinned.directoryIds());
+    deleteShards(dropped);
+    return dropped;
+  }
+
+  void deleteShards(DroppedShards dropped) {
+    dropped.deleteNext(rows, directoryId -> getShard(directoryId).requestDeletion());
   }
 
   /** Merges into blocks the oldest shards with a pending write below {@code position}. */
@@ -333,9 +337,8 @@ final class PartitionBatch {
         header.setDropped(true);
         writer.markUpdated();
       }
-      rows.put(
-          Table.DROPPED_SHARD.newKey().add(writeTimestamp).add(directoryId).build(),
-          ByteString.EMPTY);
+      droppedIds.add(directoryId);
+      lastDropTimestamp = Math.max(lastDropTimestamp, writeTimestamp);
     }
     if (changed) {
       header.setLastChangeTimestamp(Math.max(header.getLastChangeTimestamp(), writeTimestamp));
@@ -402,6 +405,7 @@ final class PartitionBatch {
     mergeableRows.forEach(
         (planner, unmerged) ->
             planner.mergeRows(unmerged).forEach(row -> rows.put(row.key(), row.value())));
+    DroppedShards.putRows(rows, lastDropTimestamp, droppedIds);
     shards.values().forEach(shard -> shard.finish(rows.getWrites()));
     return rows.getWrites();
   }

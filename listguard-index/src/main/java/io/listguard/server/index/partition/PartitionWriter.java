@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -251,27 +252,42 @@ final class PartitionWriter {
     return release;
   }
 
-  CompletableFuture<PeerResponse> advanceHorizon(long newHorizon) {
+  CompletableFuture<Void> advanceHorizon(long newHorizon) {
     horizon = newHorizon;
+    var dropped = new CompletableFuture<DroppedShards>();
     return submit(
-        PartitionCommand.Kind.RELEASE,
-        Update.getDefaultInstance(),
-        false,
-        batch -> batch.expireBefore(newHorizon));
+            PartitionCommand.Kind.RELEASE,
+            Update.getDefaultInstance(),
+            false,
+            batch -> {
+              DroppedShards shards = batch.expireBefore(newHorizon);
+              batch.deleteShards(shards);
+              dropped.complete(shards);
+            })
+        .thenCompose(unused -> dropped)
+        .thenCompose(
+            shards ->
+                runBatchesWhile(() -> !shards.isFinished(), batch -> batch.deleteShards(shards)));
   }
 
   /** Writes back, one batch after another, the shards whose first pending write is old enough. */
   CompletableFuture<Void> writeBackShards() {
     long position = timestamps.getLatestTimestamp() - slots.getConfig().writeBackDelay().toNanos();
+    return runBatchesWhile(
+        () -> slots.getDirtyFloor() < position, batch -> batch.writeBackBefore(position));
+  }
+
+  private CompletableFuture<Void> runBatchesWhile(
+      BooleanSupplier condition, Consumer<PartitionBatch> action) {
     return Futures.repeatWhile(
         () ->
-            slots.getDirtyFloor() >= position
+            !condition.getAsBoolean()
                 ? CompletableFuture.completedFuture(false)
                 : submit(
                         PartitionCommand.Kind.RELEASE,
                         Update.getDefaultInstance(),
                         /* background= */ true,
-                        batch -> batch.writeBackBefore(position))
+                        action)
                     .thenApplyAsync(unused -> true, scheduler));
   }
 
