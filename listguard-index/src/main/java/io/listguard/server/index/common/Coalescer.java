@@ -11,12 +11,15 @@ import java.util.function.Function;
 
 /**
  * Passes items to a handler in batches. An item starts at once while few batches run. Otherwise it
- * waits for one to end, but at most for {@code maxDelay}, so a stalled batch blocks no other.
+ * waits for one to end, but at most for {@code maxDelay}, so a stalled batch blocks no other. With
+ * a {@code maxDelayFactor}, that delay grows with the number of running batches, so that slow
+ * batches get larger instead of more numerous.
  */
 public final class Coalescer<T> {
   private final Scheduler scheduler;
   private final int undelayedBatchCount;
   private final Duration maxDelay;
+  private final int maxDelayFactor;
   private final Function<List<T>, CompletableFuture<Void>> handler;
   private List<T> waitingItems = new ArrayList<>();
   private int runningBatchCount;
@@ -30,6 +33,16 @@ public final class Coalescer<T> {
       int undelayedBatchCount,
       Duration maxDelay,
       Function<List<T>, CompletableFuture<Void>> handler) {
+    this(scheduler, undelayedBatchCount, maxDelay, /* maxDelayFactor= */ 1, handler);
+  }
+
+  public Coalescer(
+      Scheduler scheduler,
+      int undelayedBatchCount,
+      Duration maxDelay,
+      int maxDelayFactor,
+      Function<List<T>, CompletableFuture<Void>> handler) {
+    this.maxDelayFactor = maxDelayFactor;
     this.scheduler = scheduler;
     this.undelayedBatchCount = undelayedBatchCount;
     this.maxDelay = maxDelay;
@@ -40,7 +53,7 @@ public final class Coalescer<T> {
   public void add(T item) {
     Executor executor = scheduler.getCallerExecutor();
     List<T> batch;
-    boolean delayed;
+    int delayFactor;
     synchronized (this) {
       batch = waitingItems;
       batch.add(item);
@@ -48,10 +61,11 @@ public final class Coalescer<T> {
         return;
       }
       batchExecutor = executor;
-      delayed = runningBatchCount >= undelayedBatchCount;
+      delayFactor = Math.min(runningBatchCount / undelayedBatchCount, maxDelayFactor);
     }
-    if (delayed) {
-      scheduler.scheduleSignal(maxDelay, () -> executor.execute(() -> startBatch(batch)));
+    if (delayFactor > 0) {
+      scheduler.scheduleSignal(
+          maxDelay.multipliedBy(delayFactor), () -> executor.execute(() -> startBatch(batch)));
     } else {
       startBatch(batch);
     }

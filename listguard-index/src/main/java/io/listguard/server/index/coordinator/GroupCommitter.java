@@ -30,6 +30,9 @@ final class GroupCommitter {
   /** A group that has failed is retried in this many parts. */
   private static final int RETRY_PART_COUNT = 8;
 
+  /** With a fixed delay, an overloaded node has hundreds of small commits in flight. */
+  private static final int MAX_DELAY_FACTOR = 10;
+
   /**
    * Commits, and fails as {@link Transaction#commit} does. A conflict of a group is reported only
    * after the release of its locks, which its parts would otherwise meet.
@@ -49,7 +52,9 @@ final class GroupCommitter {
   GroupCommitter(Scheduler scheduler, int undelayedCommitCount, Duration maxDelay, Sender sender) {
     this.scheduler = scheduler;
     this.sender = sender;
-    coalescer = new Coalescer<>(scheduler, undelayedCommitCount, maxDelay, this::commitMembers);
+    coalescer =
+        new Coalescer<>(
+            scheduler, undelayedCommitCount, maxDelay, MAX_DELAY_FACTOR, this::commitMembers);
   }
 
   CompletableFuture<Long> commit(Map<Integer, Update> updates, Commit.Builder commit) {

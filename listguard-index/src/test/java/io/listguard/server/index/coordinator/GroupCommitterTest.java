@@ -179,6 +179,20 @@ class GroupCommitterTest {
   }
 
   @Test
+  void groupsGrowWhileCommitsAreSlow() {
+    responder = update -> new CompletableFuture<>();
+
+    putRows(1000)
+        .forEach(
+            member -> {
+              assertThat(commitMember(member)).isNotDone();
+              world.runFor(Duration.ofMillis(1));
+            });
+
+    assertThat(sent).hasSizeBetween(10, 20);
+  }
+
+  @Test
   void aGroupHasABoundedWeight() {
     assertThat(commitAll(putRows(5000)))
         .allSatisfy(result -> assertThat(result).isCompletedWithValue(7L));
