@@ -4,6 +4,7 @@ import static io.listguard.server.index.common.PartitionRequests.isCommutative;
 import static io.listguard.server.index.common.PartitionRequests.isExclusive;
 
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.proto.Outcome;
 import io.listguard.server.index.proto.Prepare;
 import io.listguard.server.index.proto.RenewLocks;
 import io.listguard.server.index.proto.RowQueries;
@@ -41,6 +42,7 @@ final class LockTable {
     final Map<Integer, Update> chunks = new TreeMap<>();
     long deadlineNanos;
     boolean deferrable;
+    @Nullable Outcome outcome;
     @Nullable Integer coordinatorId;
 
     boolean isAbandoned(long nowNanos, IntPredicate isNodeDown) {
@@ -207,6 +209,18 @@ final class LockTable {
 
   boolean hasLocks(long directoryId) {
     return shards.containsKey(directoryId);
+  }
+
+  /** Keeps the final {@code outcome} of a transaction until its last chunk is released. */
+  synchronized void recordOutcome(TransactionId id, Outcome outcome) {
+    PreparedTransaction transaction = transactions.get(id);
+    if (transaction != null) {
+      transaction.outcome = outcome;
+    }
+  }
+
+  synchronized Optional<Outcome> findOutcome(TransactionId id) {
+    return Optional.ofNullable(transactions.get(id)).map(transaction -> transaction.outcome);
   }
 
   synchronized boolean isDeferrable(TransactionId id) {

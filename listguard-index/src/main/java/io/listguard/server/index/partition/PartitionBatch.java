@@ -154,8 +154,8 @@ final class PartitionBatch {
   }
 
   /**
-   * Deletes the history and logged results below {@code newHorizon}, and returns the shards to
-   * delete.
+   * Deletes the history, logged results and first dropped shards below {@code newHorizon}, and
+   * returns the other shards.
    */
   @CanIgnoreReturnValue
   DroppedShards expireBefore(long newHorizon) {

@@ -27,6 +27,7 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PartitionTerm;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.index.proto.Reserve;
+import io.listguard.server.index.proto.Resolve;
 import io.listguard.server.index.proto.RowQueries;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowResult;
@@ -165,10 +166,13 @@ public final class PartitionLeader {
             .thenApply(unused -> queued.getResponse());
       }
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
-      case RESOLVE ->
-          writer
-              .resolveOrDefer(request.getResolve(), request.getBackground())
-              .thenApply(unused -> PeerResponse.getDefaultInstance());
+      case RESOLVE -> {
+        Resolve resolve = request.getResolve();
+        locks.recordOutcome(resolve.getTransactionId(), resolve.getOutcome());
+        yield writer
+            .resolveOrDefer(resolve, request.getBackground())
+            .thenApply(unused -> PeerResponse.getDefaultInstance());
+      }
       case READ_SHARD -> readShard(request.getReadShard(), timestamp, expensive);
       case READ_SHARDS -> readShards(request.getReadShards(), timestamp);
       case READ_DIRECTORIES -> readDirectories(request.getReadDirectories(), timestamp);
@@ -408,8 +412,10 @@ public final class PartitionLeader {
     return Futures.mapAll(
             holders.stream().filter(id -> id.getStartTimestamp() < timestamp).toList(),
             id ->
-                sequencer
-                    .getOutcome(id, timestamp)
+                locks
+                    .findOutcome(id)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> sequencer.getOutcome(id, timestamp))
                     .thenCompose(
                         outcome ->
                             outcome.hasCommitTimestamp()

@@ -105,6 +105,7 @@ final class PartitionWriter {
       new ConcurrentHashMap<>();
   private boolean running;
   private boolean scheduled;
+  
 
   /** The highest among the queued commands. */
   private Urgency urgency = Urgency.PACED;
@@ -259,11 +260,7 @@ final class PartitionWriter {
             PartitionCommand.Kind.RELEASE,
             Update.getDefaultInstance(),
             false,
-            batch -> {
-              DroppedShards shards = batch.expireBefore(newHorizon);
-              batch.deleteShards(shards);
-              dropped.complete(shards);
-            })
+            batch -> dropped.complete(batch.expireBefore(newHorizon)))
         .thenCompose(unused -> dropped)
         .thenCompose(
             shards ->
@@ -374,6 +371,7 @@ final class PartitionWriter {
         return;
       }
       running = true;
+      
       commands = queue.takeBatch();
       urgency = queue.isEmpty() ? Urgency.PACED : Urgency.EXPEDITED;
     }
