@@ -31,7 +31,7 @@ final class GroupCommitter {
   private static final int RETRY_PART_COUNT = 8;
 
   /** With a fixed delay, an overloaded node has hundreds of small commits in flight. */
-  private static final int MAX_DELAY_FACTOR = 10;
+  private static final Duration MAX_GROWN_DELAY = Duration.ofMillis(100);
 
   /**
    * Commits, and fails as {@link Transaction#commit} does. A conflict of a group is reported only
@@ -54,7 +54,11 @@ final class GroupCommitter {
     this.sender = sender;
     coalescer =
         new Coalescer<>(
-            scheduler, undelayedCommitCount, maxDelay, MAX_DELAY_FACTOR, this::commitMembers);
+            scheduler,
+            undelayedCommitCount,
+            maxDelay,
+            (int) MAX_GROWN_DELAY.dividedBy(maxDelay),
+            this::commitMembers);
   }
 
   CompletableFuture<Long> commit(Map<Integer, Update> updates, Commit.Builder commit) {
