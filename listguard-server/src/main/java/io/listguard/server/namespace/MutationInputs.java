@@ -224,9 +224,13 @@ final class MutationInputs {
     synchronized (transaction) {
       transaction.requireUnmoved(parent.pathIds(), timestamp);
       for (Operand operand : operands) {
+        var key = new SlotKey(parent.getId(), operand.path().getName());
         if (optimistic && operand.usuallyAbsent()) {
-          transaction.requireNoEntry(new SlotKey(parent.getId(), operand.path().getName()));
-        } else {
+          transaction.requireNoEntry(key);
+        } else if (!optimistic
+            || operands.size() > 2
+            || operand.needsEmptiness()
+            || !acceptCachedDirectory(key)) {
           names.add(operand.path().getName());
         }
       }
@@ -241,6 +245,20 @@ final class MutationInputs {
         .thenCompose(unused -> loadEmptiness(operands));
   }
 
+  /** A task has resolved its directory before it renames it, which saves the commit a read. */
+  private boolean acceptCachedDirectory(SlotKey key) {
+    Slot slot = paths.findDirectorySlot(key, timestamp);
+    if (slot != null) {
+      acceptEntry(key, slot);
+    }
+    return slot != null;
+  }
+
+  private void acceptEntry(SlotKey key, Slot slot) {
+    entries.put(key, slot.getEntry());
+    transaction.requireVersion(key, slot.getVersion());
+  }
+
   /** Returns the names about which only the store knows. */
   private List<String> acceptSlots(IndexedDirectory parent, DirectoryRead read) {
     if (read.merged()) {
@@ -252,8 +270,7 @@ final class MutationInputs {
         var key = new SlotKey(parent.getId(), named.getName());
         Slot slot = named.getSlot();
         if (slot.hasEntry()) {
-          entries.put(key, slot.getEntry());
-          transaction.requireVersion(key, slot.getVersion());
+          acceptEntry(key, slot);
         } else if (slot.hasTombstone() || !read.merged()) {
           transaction.requireNoEntry(key);
         } else {

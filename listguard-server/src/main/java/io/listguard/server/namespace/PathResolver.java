@@ -106,10 +106,18 @@ public final class PathResolver {
     return known != null ? CompletableFuture.completedFuture(known) : loadSlot(key, timestamp);
   }
 
-  private SlotCache.@Nullable CachedRead findSlot(SlotKey key, long timestamp) {
+  /** Returns the slot only if it holds a directory and is cached. */
+  @Nullable Slot findDirectorySlot(SlotKey key, long timestamp) {
     CachedSlot cached = cache.getIfPresent(key);
     return cached != null && isCurrent(cached.validity(), cached.directoryIds(), timestamp)
-        ? new SlotCache.CachedRead(cached.slot(), /* merged= */ false)
+        ? cached.slot()
+        : null;
+  }
+
+  private SlotCache.@Nullable CachedRead findSlot(SlotKey key, long timestamp) {
+    Slot directory = findDirectorySlot(key, timestamp);
+    return directory != null
+        ? new SlotCache.CachedRead(directory, /* merged= */ false)
         : otherSlots.findSlot(key, timestamp);
   }
 
