@@ -444,7 +444,7 @@ public final class Reconciler implements AutoCloseable {
             writer),
         classifier,
         decider,
-        new SubtreeClaimFinisher(new SubtreeViewReader(namespace), decider.finisher(), monitor));
+        new SubtreeClaimFinisher(new SubtreeViewReader(namespace), decider));
   }
 
   /** {@code observer} gets some acknowledged changes: the key, and whether it now has an object. */

@@ -146,6 +146,30 @@ class SmallDirectoriesTest {
   }
 
   @Test
+  void theClaimsOfAJobThatIsDeletedMeanwhileStayInOneRow() {
+    Set<ByteString> claims = recordPuts(Table.CLAIM);
+    commitJob();
+    runUntilStored("table/job/3/full/file");
+
+    fixture.deletePath("/table/job");
+
+    fixture.assertConvergesTo(Map.of("table/_temporary/", ""));
+    assertThat(claims).filteredOn(key -> Rows.getText(key, 0).startsWith("table/job/")).hasSize(1);
+  }
+
+  @Test
+  void aJobThatIsRenamedDuringItsClaimsLeavesNoObjectBehind() {
+    Map<String, String> expected = writeJob("table/renamed/");
+    expected.put("table/_temporary/", "");
+    fixture.renamePath("/table/_temporary/job", "/table/job");
+    runUntilStored("table/job/3/full/file");
+
+    fixture.renamePath("/table/job", "/table/renamed");
+
+    fixture.assertConvergesTo(expected);
+  }
+
+  @Test
   void aRejectedCopyDoesNotEndWithTheOtherClaimsOfItsRow() {
     fixture.isRejected = (methodName, argument) -> methodName.equals("copyObject");
     Map<String, String> expected = commitJob();
@@ -316,7 +340,8 @@ class SmallDirectoriesTest {
 
   @Test
   void theJobsOfOneParentAreWalkedInAllPartitions() {
-    for (int job = 0; job < TASK_COUNT; job++) {
+    // The partitions are hashes, and a dozen would miss one of three in 2% of all runs.
+    for (int job = 0; job < 4 * TASK_COUNT; job++) {
       fixture.createDirectory("/table/_temporary/" + job);
       fixture.renamePath("/table/_temporary/" + job, "/table/" + job);
     }

@@ -105,7 +105,6 @@ final class PartitionWriter {
       new ConcurrentHashMap<>();
   private boolean running;
   private boolean scheduled;
-  
 
   /** The highest among the queued commands. */
   private Urgency urgency = Urgency.PACED;
@@ -371,7 +370,7 @@ final class PartitionWriter {
         return;
       }
       running = true;
-      
+
       commands = queue.takeBatch();
       urgency = queue.isEmpty() ? Urgency.PACED : Urgency.EXPEDITED;
     }

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public record SubtreeViewReader(NamespaceService namespace) {
   /**
    * Returns the indexed parent directories of {@code objectKeys} by prefix, each with the slots of
-   * its keys, at one new timestamp. The future completes on the scheduler unless it is empty.
+   * its keys, at one new timestamp. The future completes on the scheduler.
    */
   public CompletableFuture<Map<String, DirectoryView>> readParents(Collection<String> objectKeys) {
     String rootPrefix = SubtreeRows.getRootPrefix(objectKeys);
@@ -55,7 +55,7 @@ public record SubtreeViewReader(NamespaceService namespace) {
                                     timestamp,
                                     views)
                                 : completedFuture(null)))
-        .thenApply(unused -> views);
+        .thenApplyAsync(unused -> views, namespace.getIndex().getScheduler());
   }
 
   private CompletableFuture<Void> readLevel(

@@ -73,18 +73,21 @@ public record ClaimDecider(
                     .toList())
             : completedFuture(Optional.empty());
     return directory.thenComposeAsync(
-        view -> {
-          var resolution = new Resolution(view);
-          List<ClaimObservation> observations = resolution.deferUnsettledRows(listed);
-          return resolution
-              .readSources(observations)
-              .thenCompose(unused -> resolution.readFallbackSources(observations))
-              .thenCompose(unused -> resolution.readNeededFallbacks(observations))
-              .thenCompose(unused -> resolution.checkCopies(observations))
-              .thenCompose(unused -> Futures.mapAll(observations, resolution::confirmStamp))
-              .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
-        },
-        scheduler);
+        view -> resolveInView(view, listed, observedNanos), scheduler);
+  }
+
+  /** Without a {@code view}, no write of {@code listed} is needed any more. */
+  CompletableFuture<Void> resolveInView(
+      Optional<DirectoryView> view, Collection<ClaimObservation> listed, long observedNanos) {
+    var resolution = new Resolution(view);
+    List<ClaimObservation> observations = resolution.deferUnsettledRows(listed);
+    return resolution
+        .readSources(observations)
+        .thenCompose(unused -> resolution.readFallbackSources(observations))
+        .thenCompose(unused -> resolution.readNeededFallbacks(observations))
+        .thenCompose(unused -> resolution.checkCopies(observations))
+        .thenCompose(unused -> Futures.mapAll(observations, resolution::confirmStamp))
+        .thenCompose(confirmed -> resolution.run(confirmed, observedNanos));
   }
 
   /** The decisions on one group of observations. */

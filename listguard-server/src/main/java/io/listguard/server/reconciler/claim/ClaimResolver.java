@@ -150,7 +150,7 @@ public record ClaimResolver(
     ListMultimap<Boolean, ClaimObservation> byIsWrite =
         Multimaps.index(observations, observed -> observed.settled().claim().hasWrite());
     return CompletableFuture.allOf(
-        subtreeFinisher.finishClaims(byIsWrite.get(true)),
+        subtreeFinisher.finishClaims(byIsWrite.get(true), observedNanos),
         resolveByDirectory(byIsWrite.get(false), observedNanos));
   }
 

@@ -22,36 +22,48 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Ends the write claims of a subtree row in one transaction. It handles only the usual case, and
- * moves any other claim to a row of its directory, for {@link ClaimDecider} at a later scan.
+ * Ends the write claims of a subtree row in one transaction. It handles only the usual cases, that
+ * the subtree is in place or gone, and moves any other claim to a row of its directory, for {@link
+ * ClaimDecider} at a later scan.
  *
  * <p>Invariant: an entry switches only to a copy that the store has acknowledged and shows, and
  * only if its slot and its path are those for which the claim was made, up to the commit.
  */
-public record SubtreeClaimFinisher(
-    SubtreeViewReader views, ClaimFinisher finisher, ReconcilerMonitor monitor) {
+public record SubtreeClaimFinisher(SubtreeViewReader views, ClaimDecider decider) {
+  /** A busy directory must not keep the claims of the others from ending. */
+  private static final int MAX_ATTEMPT_COUNT = 2;
 
   /** {@code observations} has all claims of each of their rows. */
-  CompletableFuture<Void> finishClaims(Collection<ClaimObservation> observations) {
+  CompletableFuture<Void> finishClaims(
+      Collection<ClaimObservation> observations, long observedNanos) {
     // The claims of one row share its instance, whose hash code would read the whole value.
     return Futures.runAll(
         Multimaps.asMap(
                 Multimaps.index(observations, observed -> observed.settled().row().address()))
             .values(),
-        this::finishRow);
+        row -> finishRow(row, observedNanos, /* attemptCount= */ 1));
   }
 
-  private CompletableFuture<Void> finishRow(List<ClaimObservation> observations) {
-    // A busy directory must not keep the claims of the others from ending.
+  private CompletableFuture<Void> finishRow(
+      List<ClaimObservation> observations, long observedNanos, int attemptCount) {
     return Futures.recover(
         views
             .readParents(Lists.transform(observations, observed -> observed.settled().key()))
-            .thenCompose(viewsByPrefix -> replaceRow(observations, viewsByPrefix)),
+            .thenCompose(
+                viewsByPrefix ->
+                    observations.stream()
+                            .anyMatch(observed -> isCurrent(observed.settled(), viewsByPrefix))
+                        ? replaceRow(observations, viewsByPrefix)
+                        : decider.resolveInView(Optional.empty(), observations, observedNanos)),
         ConflictException.class,
-        conflict -> replaceRow(observations, /* viewsByPrefix= */ Map.of()));
+        conflict ->
+            attemptCount < MAX_ATTEMPT_COUNT
+                ? finishRow(observations, observedNanos, attemptCount + 1)
+                : replaceRow(observations, /* viewsByPrefix= */ Map.of()));
   }
 
   private CompletableFuture<Void> replaceRow(
@@ -62,8 +74,7 @@ public record SubtreeClaimFinisher(
     for (ClaimObservation observed : observations) {
       SettledClaim settled = observed.settled();
       String prefix = ReconcilerKeys.getParentPrefix(settled.key());
-      DirectoryView view = viewsByPrefix.get(prefix);
-      if (view != null && isVerified(observed) && isCurrent(settled.claim().getWrite(), view)) {
+      if (isVerified(observed) && isCurrent(settled, viewsByPrefix)) {
         verified.put(prefix, observed);
       } else {
         remaining
@@ -71,6 +82,7 @@ public record SubtreeClaimFinisher(
             .put(settled.key(), settled.claim());
       }
     }
+    ClaimFinisher finisher = decider.finisher();
     Transaction transaction = finisher.recorder().index().beginBackgroundTransaction();
     observations.get(0).settled().row().delete(transaction);
     for (Map<String, Claim> siblings : remaining.values()) {
@@ -90,7 +102,10 @@ public record SubtreeClaimFinisher(
     return transaction
         .commit()
         .thenRun(
-            () -> monitor.countEvents(ReconcilerMonitor.Event.WRITTEN_OBJECT, verified.size()));
+            () ->
+                decider
+                    .monitor()
+                    .countEvents(ReconcilerMonitor.Event.WRITTEN_OBJECT, verified.size()));
   }
 
   private static boolean isVerified(ClaimObservation observed) {
@@ -98,8 +113,11 @@ public record SubtreeClaimFinisher(
         && observed.settled().claim().getAcknowledged();
   }
 
-  private static boolean isCurrent(Claim.Write write, DirectoryView view) {
-    return view.directory().getId() == write.getDirectoryId()
+  private static boolean isCurrent(SettledClaim settled, Map<String, DirectoryView> viewsByPrefix) {
+    Claim.Write write = settled.claim().getWrite();
+    DirectoryView view = viewsByPrefix.get(ReconcilerKeys.getParentPrefix(settled.key()));
+    return view != null
+        && view.directory().getId() == write.getDirectoryId()
         && view.getSlot(write.getName()).getVersion() == write.getSlotVersion();
   }
 }

@@ -35,7 +35,7 @@ import java.util.function.Predicate;
  * since it was read.
  */
 public final class PageRelocator {
-  private static final int MAX_CONCURRENT_PASSES = 16;
+  private static final int MAX_CONCURRENT_PASSES = 32;
   private static final int MAX_SUBDIRECTORIES_PER_PASS = 256;
 
   private static final int MAX_DELETE_ATTEMPTS = 3;
