@@ -22,6 +22,7 @@ class FailoverTest {
   private final FakeIndex index = new FakeIndex(1);
   private final List<Channel> channels = new ArrayList<>();
   private boolean standbyAllowed = true;
+  private boolean throwsError;
   private Duration handshakeDuration = Duration.ZERO;
 
   private final class Channel implements RpcChannel {
@@ -46,6 +47,9 @@ class FailoverTest {
     @Override
     public <T extends MessageLite> CompletableFuture<RpcMessage<T>> call(
         RpcService service, RpcMessage<?> request, Parser<T> parser, Duration timeout) {
+      if (throwsError) {
+        throw new NoClassDefFoundError("The class loader is closed");
+      }
       connect();
       if (state == State.CONNECTING) {
         return CompletableFuture.failedFuture(RpcException.neverSent("no reply to the handshake"));
@@ -110,6 +114,21 @@ class FailoverTest {
     assertThat(laterCall).isCompleted();
     assertThat(first.requests).hasSize(101);
     assertThat(channels).flatMap(channel -> channel.requests).noneMatch(Request::getHedge);
+  }
+
+  @Test
+  void errorInALaterAttemptEndsTheCall() {
+    ListGuardClient client = createClient();
+    index.faultOfNode = node -> FakeIndex.Fault.CONNECTION_REFUSED;
+    CompletableFuture<FileInfo> call = client.lookupAsync("/file");
+
+    throwsError = true;
+    index.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(call)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("NoClassDefFoundError");
   }
 
   @Test

@@ -84,6 +84,25 @@ final class RetriedCall {
     return result;
   }
 
+  private void startLaterAttempt() {
+    runStep(this::startAttempt);
+  }
+
+  /** No caller is on the stack of {@code step}, so whatever it throws must end the call. */
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      markDecided();
+      var failure =
+          new RequestException(
+              policy.hasEffect() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.INTERNAL,
+              "The client failed during an attempt: " + e);
+      failure.addSuppressed(e);
+      result.completeExceptionally(failure);
+    }
+  }
+
   private void startAttempt() {
     int node;
     boolean hedging;
@@ -102,7 +121,7 @@ final class RetriedCall {
               && pendingNodes.cardinality() == 1
               && !sender.getHedgeBudget().tryHedge(channels.get(pendingNodes.nextSetBit(0))))) {
         cancelAttempt();
-        nextAttempt = scheduler.scheduleTimeout(HedgeBudget.MIN_SILENCE, this::startAttempt);
+        nextAttempt = scheduler.scheduleTimeout(HedgeBudget.MIN_SILENCE, this::startLaterAttempt);
         return;
       }
       pendingNodes.set(node);
@@ -111,7 +130,8 @@ final class RetriedCall {
       cancelAttempt();
       nextAttempt =
           scheduler.scheduleTimeout(
-              sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()), this::startAttempt);
+              sender.getHedgeDelay().multipliedBy(pendingNodes.cardinality()),
+              this::startLaterAttempt);
     }
     Duration timeout = Duration.ofNanos(Math.max(1, remainingNanos));
     sendAttempt(node, timeout, hedging);
@@ -146,7 +166,7 @@ final class RetriedCall {
               && NodeSelector.findTrustedNode(channels, nextNode, pendingNodes) >= 0;
     }
     if (replaceable) {
-      startAttempt();
+      startLaterAttempt();
     }
   }
 
@@ -168,20 +188,22 @@ final class RetriedCall {
         channels
             .get(node)
             .call(RpcService.CLIENT, attempt, Response.parser(), timeout, this::handleSuspicion),
-        reply -> handleReply(node, reply),
-        cause -> {
-          // No call may succeed before an election ends, and each would try this node first.
-          if (node == firstNode
-              && cause instanceof RpcException e
-              && e.getCode() == ErrorCode.UNAVAILABLE) {
-            sender.getSelector().preferNode(channels.get((node + 1) % nodeCount));
-          }
-          handleFailure(
-              node,
-              cause instanceof RequestException refusal
-                  ? refusal.getFailure()
-                  : new RequestException(ErrorCode.OUTCOME_UNKNOWN, cause.toString()).getFailure());
-        });
+        reply -> runStep(() -> handleReply(node, reply)),
+        cause -> runStep(() -> handleError(node, cause)));
+  }
+
+  private void handleError(int node, Throwable cause) {
+    // No call may succeed before an election ends, and each would try this node first.
+    if (node == firstNode
+        && cause instanceof RpcException e
+        && e.getCode() == ErrorCode.UNAVAILABLE) {
+      sender.getSelector().preferNode(channels.get((node + 1) % nodeCount));
+    }
+    handleFailure(
+        node,
+        cause instanceof RequestException refusal
+            ? refusal.getFailure()
+            : new RequestException(ErrorCode.OUTCOME_UNKNOWN, cause.toString()).getFailure());
   }
 
   private void handleReply(int node, RpcMessage<Response> reply) {
@@ -340,7 +362,7 @@ final class RetriedCall {
 
   private void scheduleAttempt(Duration delay) {
     cancelAttempt();
-    nextAttempt = scheduler.schedule(delay, this::startAttempt);
+    nextAttempt = scheduler.schedule(delay, this::startLaterAttempt);
   }
 
   private void cancelAttempt() {
