@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.objectstore.s3.AttributeFormat;
+import io.listguard.objectstore.StagingAttributes;
 import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Entry;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes bytes to a staging key, and then commits the entry that gives them a name. */
 record FileCreator(NamespaceClient namespace, UploadLeases leases, StoreConnection store) {
-  /** Amazon S3 allows 2 KiB of user metadata. */
-  private static final int MAX_UNCHECKED_HEADER_BYTES = 1900;
 
   /** The upload of a larger file could outlast the deadline of a slot-owned key. */
   private static final int MAX_SLOT_OWNED_BYTES = 16 << 20;
@@ -90,8 +88,8 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, StoreConnecti
             .allocateKey(staged)
             .thenCompose(
                 key ->
-                    objects
-                        .putObject(key, content, metadata, null)
+                    StagingAttributes.deferColdClass(objects, key, metadata)
+                        .thenCompose(deferred -> objects.putObject(key, content, deferred, null))
                         .thenApply(etag -> new StagedObject(key, content.remaining(), etag))),
         staged);
     return staged;
@@ -103,11 +101,7 @@ record FileCreator(NamespaceClient namespace, UploadLeases leases, StoreConnecti
    */
   private CompletableFuture<?> checkRoomForStamp(NamespacePath path, CreateOptions options) {
     ObjectMetadata metadata = options.metadata();
-    int byteCount =
-        AttributeFormat.toHeaders(metadata).entrySet().stream()
-            .mapToInt(header -> header.getKey().length() + header.getValue().length())
-            .sum();
-    if (byteCount <= MAX_UNCHECKED_HEADER_BYTES) {
+    if (!StagingAttributes.isNearSizeLimit(metadata)) {
       return completedFuture(null);
     }
     var padded = new HashMap<>(metadata.userMetadata());

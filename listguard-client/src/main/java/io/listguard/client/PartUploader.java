@@ -7,6 +7,7 @@ import io.listguard.objectstore.MultipartUpload;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.StagingAttributes;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
@@ -33,7 +34,12 @@ final class PartUploader {
       ObjectStore store, UploadLeases leases, NamespacePath path, ObjectMetadata metadata) {
     this.store = store;
     upload =
-        leases.allocateKey(path, ended).thenCompose(key -> store.createUpload(key, metadata, null));
+        leases
+            .allocateKey(path, ended)
+            .thenCompose(
+                key ->
+                    StagingAttributes.deferColdClass(store, key, metadata)
+                        .thenCompose(deferred -> store.createUpload(key, deferred, null)));
   }
 
   /** Takes {@code content} and returns an empty buffer of the same capacity once one is free. */

@@ -481,6 +481,12 @@ final class GatewayBucket implements S3Backend {
   public CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
     toWritablePath(key).checkCreatable();
     checkStorageClass(metadata);
+    // The completion would take that entry for the file's storage class.
+    if (metadata.userMetadata().containsKey(ObjectMetadata.DEFERRED_CLASS_NAME)) {
+      throw new S3Exception(
+          S3Exception.Code.INVALID_ARGUMENT,
+          "The user metadata name '" + ObjectMetadata.DEFERRED_CLASS_NAME + "' is reserved");
+    }
     if (key.endsWith("/")) {
       throw createContentError(key);
     }

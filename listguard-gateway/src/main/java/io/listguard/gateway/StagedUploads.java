@@ -15,6 +15,7 @@ import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.objectstore.StagingAttributes;
 import io.listguard.objectstore.UploadedPart;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.ErrorCode;
@@ -40,7 +41,10 @@ record StagedUploads(ListGuardClient client, ObjectStore store) {
     var renewalEnd = new CompletableFuture<Void>();
     return client
         .allocateStagingKeyAsync(renewalEnd)
-        .thenCompose(stagingKey -> store.createUpload(stagingKey, metadata, null))
+        .thenCompose(
+            stagingKey ->
+                StagingAttributes.deferColdClass(store, stagingKey, metadata)
+                    .thenCompose(deferred -> store.createUpload(stagingKey, deferred, null)))
         .thenCompose(
             staged ->
                 client
@@ -105,6 +109,7 @@ record StagedUploads(ListGuardClient client, ObjectStore store) {
                               GatewayBucket.toOptions(
                                   condition,
                                   head.metadata()
+                                      .restoreStorageClass()
                                       .withHeaders(head.verbatimHeaders())
                                       .withHeaders(id.hiddenHeaders())));
                         }));

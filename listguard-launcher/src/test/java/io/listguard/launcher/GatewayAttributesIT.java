@@ -182,7 +182,7 @@ class GatewayAttributesIT {
   }
 
   @Test
-  void stagingObjectsAreEncrypted() {
+  void stagingObjectsAreEncryptedButNotCold() {
     putObject(s3, "staged/empty", 0);
     putObject(s3, "staged/small", 2);
     var staged =
@@ -197,7 +197,9 @@ class GatewayAttributesIT {
     staged.forEach(
         object ->
             assertThat(readAttributes(fixture.store(), object.key()))
-                .containsAllEntriesOf(STORAGE));
+                .containsAllEntriesOf(Maps.filterKeys(STORAGE, name -> name.contains("encryption")))
+                .containsEntry("x-amz-meta-listguard-class", "STANDARD_IA")
+                .doesNotContainKey("x-amz-storage-class"));
   }
 
   @Test

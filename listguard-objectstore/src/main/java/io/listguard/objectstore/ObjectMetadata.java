@@ -24,7 +24,7 @@ public record ObjectMetadata(
   public static final String TAGGING = "x-amz-tagging";
 
   public static final String STORAGE_CLASS = "x-amz-storage-class";
-  private static final String DEFERRED_CLASS_NAME = "listguard-class";
+  public static final String DEFERRED_CLASS_NAME = "listguard-class";
 
   public static final String ENCRYPTION = "x-amz-server-side-encryption";
 

@@ -10,11 +10,12 @@ import io.listguard.client.OpenFile;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.testing.TestBucket;
-import io.listguard.testing.KnownIssue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,7 +113,6 @@ class LifecycleAndStorageClassTest {
   }
 
   @Test
-  @KnownIssue(id = "review-m 5", failure = COLD_KEYS)
   void uploadIsNotStagedInAColdClass() {
     putColdFile("/table/part");
 
@@ -121,7 +121,21 @@ class LifecycleAndStorageClassTest {
   }
 
   @Test
-  @KnownIssue(id = "review-m 5", failure = COLD_KEYS)
+  void uploadFailsIfTheStoreRefusesItsClass() {
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (arguments != null && Arrays.asList(arguments).contains(COLD)) {
+            throw new ObjectStoreException(
+                ObjectStoreException.Kind.REJECTED, "InvalidStorageClass");
+          }
+        });
+
+    assertThatThrownBy(() -> putColdFile("/table/part"))
+        .hasMessageContaining("InvalidStorageClass");
+    assertThat(world.await(client.existsAsync("/table/part"))).isFalse();
+  }
+
+  @Test
   void swappedFilesAreNotStagedInAColdClass() {
     putColdFile("/table/a/part");
     putColdFile("/table/b/part");

@@ -102,7 +102,7 @@ public record CopyAttributes(
             head -> {
               checkSource(file, head);
               ObjectMetadata metadata = head.metadata().withHeaders(head.verbatimHeaders());
-              if (!isClientUpload(file) && !StagingKeys.isNaturalKey(file.getObjectKey())) {
+              if (StagingKeys.isStagingKey(file.getObjectKey())) {
                 metadata = metadata.restoreStorageClass();
               }
               String context = file.getHeadersOrDefault(ObjectMetadata.ENCRYPTION_CONTEXT, "");
@@ -233,7 +233,11 @@ public record CopyAttributes(
             hasGrants(expected.headers()))
         .thenCompose(
             actual -> {
-              Set<String> lost = findDifferences(expected, actual);
+              Set<String> lost =
+                  StagingKeys.isStagingKey(copy.summary().key())
+                      ? findDifferences(
+                          expected.restoreStorageClass(), actual.restoreStorageClass())
+                      : findDifferences(expected, actual);
               // The store may have normalized or dropped a client's value in the upload already.
               return lost.isEmpty() || !isClientUpload(file)
                   ? completedFuture(lost)

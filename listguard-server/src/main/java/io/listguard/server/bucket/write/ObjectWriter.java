@@ -18,6 +18,7 @@ import io.listguard.protocol.ClaimStamp;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.ReleasedVersions;
+import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.namespace.StoreView;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -108,8 +109,8 @@ public final class ObjectWriter {
             expected ->
                 sendWrite(
                         attempt,
-                        isFallback
-                            ? listStagingAttributes(expected, attempt.claim())
+                        StagingKeys.isStagingKey(attempt.key())
+                            ? listStagingAttributes(expected.deferStorageClass(), attempt.claim())
                             : List.of(addStamp(expected, attempt.claim())))
                     .thenCompose(
                         etag ->
