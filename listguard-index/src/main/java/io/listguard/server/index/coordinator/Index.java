@@ -6,6 +6,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MutationResponse;
+import io.listguard.server.index.common.BurstGate;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.TransactionConfig;
@@ -34,6 +35,9 @@ import java.util.stream.IntStream;
  * with a {@link RequestException}. Futures may complete on network threads.
  */
 public final class Index {
+  private static final Duration FAN_OUT_INTERVAL = Duration.ofMillis(500);
+  private static final int FAN_OUT_BURST_COUNT = 32;
+
   /** Range deletes slow all reads until a flush, so small directories use none. */
   private static final int MAX_CLEARED_SLOT_COUNT = 256;
 
@@ -49,6 +53,7 @@ public final class Index {
   private final DirectoryReader directories;
   private final DirectorySplitter splitter;
   private final LatestRowReader latestRows;
+  private final BurstGate fanOutGate;
   private final NumberAllocator numbers = new NumberAllocator();
 
   public Index(
@@ -68,6 +73,8 @@ public final class Index {
     this.isSendingSnapshot = isSendingSnapshot;
     this.directories = new DirectoryReader(partitions, layouts);
     this.latestRows = new LatestRowReader(partitions.getScheduler(), this);
+    this.fanOutGate =
+        new BurstGate(partitions.getScheduler(), FAN_OUT_INTERVAL, FAN_OUT_BURST_COUNT);
     this.splitter =
         new DirectorySplitter(
             partitions.getScheduler(), config, timestamps, committer, directories);
@@ -191,6 +198,14 @@ public final class Index {
    */
   public CompletableFuture<List<List<Row>>> readLatestRows(int partition, List<RowQuery> queries) {
     return latestRows.readRows(partition, queries);
+  }
+
+  /**
+   * Precedes the {@link #readLatestRows} of every partition by background work. On a busy node such
+   * callers then start together, and share one request to each partition.
+   */
+  public CompletableFuture<Void> awaitSharedFanOut() {
+    return fanOutGate.awaitOpening();
   }
 
   private static List<Row> toRows(RowResult result) {

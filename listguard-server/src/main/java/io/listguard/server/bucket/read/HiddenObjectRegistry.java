@@ -2,6 +2,7 @@ package io.listguard.server.bucket.read;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Finding;
@@ -36,8 +37,15 @@ public record HiddenObjectRegistry(
 
   /** Records the hidden ones among the keys that this node has seen since the last call. */
   public CompletableFuture<Void> recordSightings() {
-    Map<String, Boolean> keys = sightings.drainKeys();
-    return recordHidden(keys.keySet(), key -> keys.getOrDefault(key, false));
+    Map<String, Long> siblings = sightings.siblings.drainObjects();
+    return rows.findOwned(siblings.keySet())
+        .thenCompose(
+            owned -> {
+              sightings.siblings.markOwned(owned.keySet().stream().map(siblings::get).toList());
+              Sets.difference(siblings.keySet(), owned.keySet()).forEach(sightings::addSibling);
+              Map<String, Boolean> keys = sightings.drainKeys();
+              return recordHidden(keys.keySet(), key -> keys.getOrDefault(key, false));
+            });
   }
 
   public CompletableFuture<Void> recordSuspects(Collection<String> keys) {

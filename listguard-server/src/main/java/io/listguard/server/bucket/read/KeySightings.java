@@ -1,6 +1,7 @@
 package io.listguard.server.bucket.read;
 
 import io.listguard.objectstore.ListPage;
+import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.namespace.StoreView;
@@ -21,6 +22,8 @@ public final class KeySightings {
    * True for a suspect, and false for a key that is hidden only if its directory is authoritative.
    */
   private Map<String, Boolean> keys = new LinkedHashMap<>();
+
+  final SiblingSightings siblings = new SiblingSightings();
 
   /** Returns whether every name in an object key or common prefix can be shown. */
   public static boolean isPath(String key) {
@@ -59,6 +62,13 @@ public final class KeySightings {
   /** Adds a key that the store showed beside those that the reconciler was looking for. */
   void addSibling(String key) {
     addKey(key, false);
+  }
+
+  /** As {@link #addSibling(String)}, unless this version was recently found to be owned. */
+  void addSibling(ObjectSummary object) {
+    if (!isReserved(object.key())) {
+      siblings.addObject(object);
+    }
   }
 
   private synchronized void addKey(String key, boolean suspect) {

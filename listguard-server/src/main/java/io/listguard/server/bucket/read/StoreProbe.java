@@ -149,7 +149,7 @@ public record StoreProbe(
       if (targets.contains(object.key())) {
         observation.objects().put(object.key(), object);
       } else {
-        sightings.addSibling(object.key());
+        sightings.addSibling(object);
       }
     }
     for (String prefix : page.commonPrefixes()) {

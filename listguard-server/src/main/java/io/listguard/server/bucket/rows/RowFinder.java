@@ -41,6 +41,9 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
   private static final int PAGE_SIZE = 4096;
   private static final int MAX_SHARED_QUERY_COUNT = 64;
 
+  /** More keys pay for their own requests, and their directory has more pages to check. */
+  private static final int MAX_WAITING_KEY_COUNT = 1024;
+
   /** Fewer keys than this are read one by one, because their range may span many delete markers. */
   public static final int MIN_RANGE_CHECK_KEY_COUNT = 32;
 
@@ -261,13 +264,22 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
    * no claim, at or under them. A prefix lock turns into owned objects, so it is read first.
    */
   public CompletableFuture<List<String>> findUnreferenced(List<String> keys) {
+    return findUnreferenced(keys, /* mayWait= */ false);
+  }
+
+  /** As {@link #findUnreferenced}, but few keys may wait to share the requests of other callers. */
+  public CompletableFuture<List<String>> findUnreferencedInBackground(List<String> keys) {
+    return findUnreferenced(keys, /* mayWait= */ keys.size() <= MAX_WAITING_KEY_COUNT);
+  }
+
+  private CompletableFuture<List<String>> findUnreferenced(List<String> keys, boolean mayWait) {
     if (keys.isEmpty()) {
       return completedFuture(keys);
     }
     List<String> prefixes = keys.stream().map(key -> key + "/").sorted(Rows::compareText).toList();
     Set<String> referenced = ConcurrentHashMap.newKeySet();
     Consumer<Map<String, StoredRow>> collect = found -> referenced.addAll(found.keySet());
-    return findReferencesUnder(prefixes, collect)
+    return findReferencesUnder(prefixes, mayWait, collect)
         .thenCompose(
             unused ->
                 findOwned(
@@ -292,14 +304,17 @@ public record RowFinder(Scheduler scheduler, Index index, ReconcilerKeys rowKeys
                 locked
                     ? completedFuture(true)
                     : findReferencesUnder(
-                            List.of(prefix), found -> referenced.addAll(found.keySet()))
+                            List.of(prefix),
+                            /* mayWait= */ false,
+                            found -> referenced.addAll(found.keySet()))
                         .thenApply(unused -> !referenced.isEmpty()));
   }
 
   private CompletableFuture<Void> findReferencesUnder(
-      List<String> prefixes, Consumer<Map<String, StoredRow>> collect) {
+      List<String> prefixes, boolean mayWait, Consumer<Map<String, StoredRow>> collect) {
     return findUnder(Table.PREFIX_LOCK, ReconcilerKeys.GLOBAL_PARTITION, prefixes)
         .thenAccept(collect)
+        .thenCompose(unused -> mayWait ? index.awaitSharedFanOut() : completedFuture(null))
         .thenCompose(
             unused ->
                 Futures.runAll(

@@ -26,6 +26,9 @@ final class RowScan {
 
   private static final int MIN_QUERY_ROW_COUNT = 256;
 
+  /** That of 18 partitions. With more, a request would otherwise return only a few rows. */
+  private static final int MIN_QUERY_BYTE_COUNT = PAGE_BYTE_COUNT / 18;
+
   private final class Cursor {
     final int partition;
     final Queue<StoredRow> buffer = new ArrayDeque<>();
@@ -71,7 +74,7 @@ final class RowScan {
     this.finder = finder;
     this.endKey = endKey;
     queryRowCount = Math.max(MIN_QUERY_ROW_COUNT, PAGE_ROW_COUNT / partitions.size());
-    queryByteCount = PAGE_BYTE_COUNT / partitions.size();
+    queryByteCount = Math.max(MIN_QUERY_BYTE_COUNT, PAGE_BYTE_COUNT / partitions.size());
     cursors = partitions.stream().map(partition -> new Cursor(partition, startKey)).toList();
   }
 

@@ -39,7 +39,7 @@ record KeyInspector(RowFinder rowFinder, StoreProbe probe, OptionalLong freeSinc
             .filter(key -> StoreProbe.isWithinKeyLimit(key + "/"))
             .toList();
     return isPrefixLocked(prefix)
-        .thenCompose(locked -> findUnreferenced(locked ? List.of() : keys))
+        .thenCompose(locked -> rowFinder.findUnreferenced(locked ? List.of() : keys))
         .thenCompose(
             unreferenced -> {
               var free = new KeyInspector(rowFinder, probe, OptionalLong.of(getObservationNanos()));
@@ -80,9 +80,9 @@ record KeyInspector(RowFinder rowFinder, StoreProbe probe, OptionalLong freeSinc
                     : rowFinder.findOwned(List.of(key)).thenApply(Map::isEmpty));
   }
 
-  /** See {@link RowFinder#findUnreferenced}. */
-  CompletableFuture<List<String>> findUnreferenced(List<String> keys) {
-    return isFree() ? completedFuture(keys) : rowFinder.findUnreferenced(keys);
+  /** See {@link RowFinder#findUnreferencedInBackground}. */
+  CompletableFuture<List<String>> findUnreferencedInBackground(List<String> keys) {
+    return isFree() ? completedFuture(keys) : rowFinder.findUnreferencedInBackground(keys);
   }
 
   /** See {@link StoreProbe#observeKeys}. */

@@ -233,7 +233,7 @@ public record Relocator(
     private CompletableFuture<Void> deferReferencedKeys() {
       List<String> keys = List.copyOf(candidates.keySet());
       return inspector
-          .findUnreferenced(keys)
+          .findUnreferencedInBackground(keys)
           .thenApply(HashSet::new)
           .thenAccept(
               unreferenced ->

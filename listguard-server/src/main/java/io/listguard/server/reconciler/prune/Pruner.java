@@ -153,7 +153,7 @@ public record Pruner(
 
   private CompletableFuture<List<Tombstone>> findUnreferenced(List<Tombstone> tombstones) {
     return rowFinder
-        .findUnreferenced(Lists.transform(tombstones, Tombstone::key))
+        .findUnreferencedInBackground(Lists.transform(tombstones, Tombstone::key))
         .thenApply(HashSet::new)
         .thenApply(
             keys ->
