@@ -59,6 +59,7 @@ public final class SimulatedCluster<S> {
   private UnaryOperator<PeerRequest> requestFilter = UnaryOperator.identity();
   private double messageLossRate;
   private double messageDelayRate;
+  private long maxLatencyNanos = 1_000_000;
   private long shardScanCount;
 
   public SimulatedCluster(
@@ -295,13 +296,20 @@ public final class SimulatedCluster<S> {
     return world.getRandom().nextDouble() < rate;
   }
 
+  /** Sets the longest time that a message or a step of an append takes without a fault. */
+  public void setMaxLatency(Duration latency) {
+    maxLatencyNanos = latency.toNanos();
+  }
+
   private Duration drawLatency() {
     return Duration.ofNanos(
         world
             .getRandom()
             .nextLong(
                 50_000,
-                drawFault(messageDelayRate) ? 1L << world.getRandom().nextInt(22, 32) : 1_000_000));
+                drawFault(messageDelayRate)
+                    ? 1L << world.getRandom().nextInt(22, 32)
+                    : maxLatencyNanos));
   }
 
   private void countListedDirectories(@Nullable PeerResponse response) {

@@ -26,6 +26,8 @@ class OneWaitTest {
   private static final Duration LAG = Duration.ofSeconds(8);
   private static final Duration LONGEST_REQUEST = Duration.ofSeconds(1);
 
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(9);
+
   /** In simulated time. One wait is at least twice the clock margin, so two take this long. */
   private static final Duration TWO_WAITS = Duration.ofSeconds(4);
 
@@ -34,7 +36,7 @@ class OneWaitTest {
   private final Deployment deployment =
       new Deployment(world, bucket, LAG, LONGEST_REQUEST, Settings.DEFAULTS);
   private final Deployment.Client process =
-      deployment.startClient(0, /* singleNode= */ false, Duration.ofSeconds(9));
+      deployment.startClient(0, /* singleNode= */ false, CLIENT_TIMEOUT);
   private final ListGuardClient client = process.api();
   private final S3Backend gateway =
       GatewayBackends.createBackend(
@@ -121,6 +123,49 @@ class OneWaitTest {
 
     // Without batches, each file has one claim for its fallback copy and one for its DELETE.
     assertThat(deployment.cluster.countRows(Table.CLAIM)).isBetween(2, keys.size() / 2);
+  }
+
+  /** Each delete takes the slow index over a second, so its client sends a hedge. */
+  @Test
+  void hedgedDeletesOfManyClientsReturnBeforeTheirTimeout() {
+    int fileCount = 1000;
+    writeObjects(IntStream.range(0, fileCount).mapToObj(index -> "t/" + index).toList());
+    List<ListGuardClient> clients =
+        IntStream.range(1, 31)
+            .mapToObj(
+                id -> deployment.startClient(id, /* singleNode= */ false, CLIENT_TIMEOUT).api())
+            .toList();
+    deployment.cluster.setMaxLatency(Duration.ofMillis(30));
+
+    List<CompletableFuture<Duration>> calls = new ArrayList<>();
+    for (int index = 0; index < fileCount; index++) {
+      long startNanos = world.nanoTime();
+      calls.add(
+          clients
+              .get(index % clients.size())
+              .deleteAsync("/t/" + index, DeleteMode.FILE)
+              .thenApply(unused -> Duration.ofNanos(world.nanoTime() - startNanos)));
+      world.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(
+            calls.stream()
+                .map(world::await)
+                .filter(duration -> duration.compareTo(CLIENT_TIMEOUT) >= 0)
+                .count())
+        .isZero();
+    assertThat(bucket.getContents().keySet()).noneMatch(key -> key.matches("t/.+"));
+  }
+
+  @Test
+  void recursiveDeleteOfSmallPartitionsRemovesEveryObjectBeforeItsReply() {
+    writeObjects(
+        IntStream.range(0, 200).mapToObj(index -> "t/" + index / 2 + "/" + index).toList());
+    deployment.cluster.setMaxLatency(Duration.ofMillis(20));
+    
+world.await(client.deleteAsync("/t", DeleteMode.RECURSIVE));
+
+    assertThat(bucket.getContents().keySet()).noneMatch(key -> key.startsWith("t/"));
   }
 
   @Test

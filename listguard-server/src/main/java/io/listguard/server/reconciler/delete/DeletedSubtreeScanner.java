@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,6 +52,13 @@ public record DeletedSubtreeScanner(
     WorkRecorder recorder, NamespaceService namespace, RowFinder rowFinder) {
   private static final int MAX_LOCKS_PER_PREFIX = 64;
   private static final int MAX_CONCURRENT_SUBDIRECTORIES = 16;
+
+  /**
+   * This many small subdirectories of one scan run beside those. Each takes a dozen round trips.
+   */
+  private static final int MAX_EXTRA_SUBDIRECTORIES = 128;
+
+  private static final int MAX_SMALL_DIRECTORY_FILE_COUNT = 64;
   private static final int MAX_ROUNDS_PER_PAGE = 10;
   private static final int MAX_CONCURRENT_PAGES = 2;
 
@@ -124,7 +133,7 @@ public record DeletedSubtreeScanner(
     long maxFileCount =
         recorder.config().maxDirectoryRate() * timeout.toMillis() / 1000 / WRITES_PER_OBJECT;
     var scan = new Scan(subtree, maxFileCount, hasEnded, visitor);
-    return scan.scanDirectory(subtree.fence().directoryId(), subtree.fence().prefix())
+    return scan.scanDirectory(subtree.fence().directoryId(), subtree.fence().prefix(), () -> {})
         .thenApply(unused -> !scan.truncated && !scan.hasEnded());
   }
 
@@ -136,6 +145,7 @@ public record DeletedSubtreeScanner(
     private final long maxFileCount;
     private final BooleanSupplier hasCallEnded;
     private final Function<Page, CompletableFuture<Boolean>> visitor;
+    private final Semaphore extraSubdirectories = new Semaphore(MAX_EXTRA_SUBDIRECTORIES);
     private volatile boolean truncated;
     private volatile boolean fenced;
 
@@ -155,17 +165,21 @@ public record DeletedSubtreeScanner(
       return fenced || hasCallEnded.getAsBoolean();
     }
 
-    CompletableFuture<Void> scanDirectory(long directoryId, String prefix) {
+    /** Runs {@code smallListener} if the first page has only a few files. */
+    CompletableFuture<Void> scanDirectory(long directoryId, String prefix, Runnable smallListener) {
       if (hasEnded()) {
         return completedFuture(null);
       }
       return index
           .takeTimestamp()
           .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
-          .thenCompose(merged -> merged ? scanPages(directoryId, prefix) : completedFuture(null));
+          .thenCompose(
+              merged ->
+                  merged ? scanPages(directoryId, prefix, smallListener) : completedFuture(null));
     }
 
-    private CompletableFuture<Void> scanPages(long directoryId, String prefix) {
+    private CompletableFuture<Void> scanPages(
+        long directoryId, String prefix, Runnable smallListener) {
       List<CompletableFuture<Void>> pages = new ArrayList<>();
       var fileCount = new AtomicLong();
       long startNanos = recorder.scheduler().nanoTime();
@@ -178,6 +192,11 @@ public record DeletedSubtreeScanner(
                 if (fileCount.get() > maxFileCount) {
                   truncated = true;
                   return completedFuture(false);
+                }
+                if (pages.isEmpty()
+                    && children.size() <= MAX_SMALL_DIRECTORY_FILE_COUNT
+                    && children.values().stream().allMatch(Entry::hasFile)) {
+                  smallListener.run();
                 }
                 pages.add(visitPage(directoryId, prefix, children, /* round= */ 0));
                 long count =
@@ -310,16 +329,29 @@ public record DeletedSubtreeScanner(
     /** A subdirectory with a cutoff of its own has been renamed. */
     private CompletableFuture<Void> scanSubdirectories(String prefix, Map<String, Slot> slots) {
       var limiter = new ConcurrencyLimiter(recorder.scheduler(), MAX_CONCURRENT_SUBDIRECTORIES);
+      var addedPermitCount = new AtomicInteger();
+      Runnable addPermit =
+          () -> {
+            if (extraSubdirectories.tryAcquire()) {
+              addedPermitCount.incrementAndGet();
+              limiter.addPermits(1);
+            }
+          };
       return Futures.runAll(
-          slots.entrySet(),
-          named -> {
-            DirectoryEntry directory = named.getValue().getEntry().getDirectory();
-            return directory.getBackingPrefix().equals(prefix + named.getKey() + "/")
-                    && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF
-                ? limiter.run(
-                    () -> scanDirectory(directory.getDirectoryId(), directory.getBackingPrefix()))
-                : completedFuture(null);
-          });
+              slots.entrySet(),
+              named -> {
+                DirectoryEntry directory = named.getValue().getEntry().getDirectory();
+                return directory.getBackingPrefix().equals(prefix + named.getKey() + "/")
+                        && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF
+                    ? limiter.run(
+                        () ->
+                            scanDirectory(
+                                directory.getDirectoryId(),
+                                directory.getBackingPrefix(),
+                                addPermit))
+                    : completedFuture(null);
+              })
+          .thenRun(() -> extraSubdirectories.release(addedPermitCount.get()));
     }
 
     private ClaimAttempt createAttempt(SlotKey slotKey, Slot slot) {
