@@ -76,9 +76,7 @@ public final class Overlay {
                 // A LIST, and usually a HEAD.
                 caller.chargeStoreRequest(1);
                 caller.chargeStoreRequest(0);
-                return store
-                    .forDirectory(unindexed.boundary().parent())
-                    .lookUp(unindexed.key())
+                return lookUpInStore(unindexed)
                     .thenCompose(
                         observed ->
                             index
@@ -101,6 +99,17 @@ public final class Overlay {
               }
               return CompletableFuture.completedFuture(Optional.ofNullable(entry));
             });
+  }
+
+  private CompletableFuture<Optional<Entry>> lookUpInStore(Location.Unindexed unindexed) {
+    StoreView view = store.forDirectory(unindexed.boundary().parent());
+    return listener
+        .readModes()
+        .thenCompose(
+            modes ->
+                view.lookUp(
+                    unindexed.key(),
+                    modes.getKeyMode(unindexed.key(), listener.estimateStoreTime())));
   }
 
   /**

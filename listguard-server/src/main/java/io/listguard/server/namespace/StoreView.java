@@ -198,7 +198,12 @@ public final class StoreView {
 
   /** Looks a key up by LIST, because the store may cache the 404 of a HEAD. */
   public CompletableFuture<Optional<Entry>> lookUp(String key) {
-    return lookUpListed(key)
+    return lookUp(key, DirectoryMode.SHARED);
+  }
+
+  /** {@code mode} only selects the requests. */
+  CompletableFuture<Optional<Entry>> lookUp(String key, DirectoryMode mode) {
+    return (mode == DirectoryMode.EXCLUSIVE ? lookUpFlat(key) : lookUpListed(key))
         .thenCompose(
             listed ->
                 listed

@@ -162,8 +162,8 @@ class OneWaitTest {
     writeObjects(
         IntStream.range(0, 200).mapToObj(index -> "t/" + index / 2 + "/" + index).toList());
     deployment.cluster.setMaxLatency(Duration.ofMillis(20));
-    
-world.await(client.deleteAsync("/t", DeleteMode.RECURSIVE));
+
+    world.await(client.deleteAsync("/t", DeleteMode.RECURSIVE));
 
     assertThat(bucket.getContents().keySet()).noneMatch(key -> key.startsWith("t/"));
   }
