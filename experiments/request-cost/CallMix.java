@@ -37,7 +37,7 @@ public final class CallMix {
   private static final int CLIENT_COUNT = Integer.getInteger("clients", 2700);
   private static final int FILE_DIVISOR = Integer.getInteger("file-divisor", 1);
   private static final boolean WRITES = !Boolean.getBoolean("reads-only");
-  private static final int MAX_RUNNING_CALL_COUNT = 1000;
+  private static final int MAX_RUNNING_CALL_COUNT = Integer.getInteger("running", 1000);
 
   private record SizeClass(int fileCount, int directoryCount, double share) {
     String getPath(int index) {

@@ -17,13 +17,16 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
@@ -47,6 +50,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +82,21 @@ final class HttpConnectionPool implements AutoCloseable {
     void onFailure(Throwable cause, boolean sent);
   }
 
+  private static final ResponseListener PROBE_LISTENER =
+      new ResponseListener() {
+        @Override
+        public void onHeaders(HttpResponse response, Channel socket) {}
+
+        @Override
+        public void onContent(ByteBuf content) {}
+
+        @Override
+        public void onComplete() {}
+
+        @Override
+        public void onFailure(Throwable cause, boolean sent) {}
+      };
+
   private record Exchange(FullHttpRequest request, ResponseListener listener, long startNanos) {}
 
   private final String host;
@@ -97,7 +116,13 @@ final class HttpConnectionPool implements AutoCloseable {
   private volatile boolean closed;
 
   HttpConnectionPool(S3Config config, EventLoops eventLoops) {
-    this(config, eventLoops, MAX_CONNECTIONS, QUEUE_TIMEOUT, InetAddress::getAllByName);
+    this(
+        config,
+        eventLoops,
+        MAX_CONNECTIONS,
+        QUEUE_TIMEOUT,
+        InetAddress::getAllByName,
+        Ticker.systemTicker());
   }
 
   HttpConnectionPool(
@@ -105,7 +130,8 @@ final class HttpConnectionPool implements AutoCloseable {
       EventLoops eventLoops,
       int maxConnections,
       Duration queueTimeout,
-      HostConnector.NameService names) {
+      HostConnector.NameService names,
+      Ticker ticker) {
     this.maxConnections = maxConnections;
     this.queueTimeout = queueTimeout;
     balancer = eventLoops.getBalancer();
@@ -121,7 +147,7 @@ final class HttpConnectionPool implements AutoCloseable {
             proxy == null ? port : proxy.getPort(),
             HostConnector.Selection.ROUND_ROBIN,
             names,
-            Ticker.systemTicker());
+            ticker);
     try {
       tls =
           secure
@@ -165,6 +191,7 @@ final class HttpConnectionPool implements AutoCloseable {
         () -> {
           shard.waiting.add(exchange);
           shard.dispatchWaiting();
+          shard.probeSilentAddress();
         });
   }
 
@@ -223,13 +250,24 @@ final class HttpConnectionPool implements AutoCloseable {
         } else if (!idle.isEmpty()) {
           idle.pop().startExchange(waiting.remove());
         } else if (canConnect()) {
-          new Connection(this).connect(waiting.remove());
+          new Connection(this).connect(waiting.remove(), /* probedAddress= */ null);
         } else {
           scheduleTimeout(queueTimeout.toNanos() - waitedNanos);
           break;
         }
       }
       full = idle.isEmpty() && !canConnect();
+    }
+
+    /** Any response shows that the address works again, so the request needs no signature. */
+    void probeSilentAddress() {
+      InetAddress silent = !closed && canConnect() ? connector.takeAddressToProbe() : null;
+      if (silent != null) {
+        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/");
+        request.headers().set(HttpHeaderNames.HOST, host + ":" + port);
+        new Connection(this)
+            .connect(new Exchange(request, PROBE_LISTENER, System.nanoTime()), silent);
+      }
     }
 
     private boolean canConnect() {
@@ -263,7 +301,7 @@ final class HttpConnectionPool implements AutoCloseable {
       this.shard = shard;
     }
 
-    void connect(Exchange first) {
+    void connect(Exchange first, @Nullable InetAddress probedAddress) {
       exchange = first;
       shard.connections.add(this);
       Bootstrap bootstrap =
@@ -275,13 +313,15 @@ final class HttpConnectionPool implements AutoCloseable {
                   ChannelOption.RECVBUF_ALLOCATOR,
                   new AdaptiveRecvByteBufAllocator(4096, 16_384, MAX_READ_BYTES))
               .handler(createInitializer());
+      BiFunction<Channel, InetSocketAddress, ChannelFuture> connectTo =
+          (channel, remote) -> {
+            address = remote.getAddress();
+            return connectSocket(channel, remote);
+          };
       ChannelFuture attempt =
-          connector.openConnection(
-              bootstrap,
-              (channel, remote) -> {
-                address = remote.getAddress();
-                return connectSocket(channel, remote);
-              });
+          probedAddress == null
+              ? connector.openConnection(bootstrap, connectTo)
+              : connector.openProbe(bootstrap, probedAddress, connectTo);
       if (attempt.cause() != null) {
         // Without a socket, as when descriptors run out, a listener would run off the event loop.
         abort(attempt.cause());
@@ -291,7 +331,7 @@ final class HttpConnectionPool implements AutoCloseable {
       attempt.addListener(
           result -> {
             if (!result.isSuccess()) {
-              if (exchange != null && connector.hasUsableAddress()) {
+              if (exchange != null && probedAddress == null && connector.hasUsableAddress()) {
                 // Nothing was sent, so the request can go to another address.
                 shard.waiting.addFirst(exchange);
                 exchange = null;
@@ -354,6 +394,7 @@ final class HttpConnectionPool implements AutoCloseable {
         return;
       }
       if (message instanceof HttpResponse response) {
+        connector.recordResponse(Objects.requireNonNull(address));
         keepAlive = HttpUtil.isKeepAlive(response);
         current.listener.onHeaders(response, context.channel());
       }

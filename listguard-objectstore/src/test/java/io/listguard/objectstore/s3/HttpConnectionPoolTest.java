@@ -1,8 +1,10 @@
 package io.listguard.objectstore.s3;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.protocol.rpc.EventLoops;
@@ -10,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,12 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A pool with one connection on each event loop, to a server that never responds. */
 class HttpConnectionPoolTest {
+  private final AtomicLong nanos = new AtomicLong();
   @AutoClose private final Closer resources = Closer.create();
   private ServerSocket server;
 
@@ -81,6 +86,45 @@ class HttpConnectionPoolTest {
     }
   }
 
+  @Test
+  void silentAddressGetsCallersOnlyAfterItHasAnsweredAProbe() throws IOException {
+    InetAddress spareAddress = InetAddress.getByName("127.0.0.2");
+    var spare = resources.register(new ServerSocket(server.getLocalPort(), 0, spareAddress));
+    spare.setSoTimeout(10_000);
+    HttpConnectionPool pool =
+        createPool(
+            1, 8, Duration.ofHours(1), "store.test", "2s", server.getInetAddress(), spareAddress);
+    CompletableFuture<byte[]> unanswered = sendRequest(pool);
+    resources.register(server.accept());
+    assertThatThrownBy(unanswered::join).hasMessageContaining("no response");
+    nanos.addAndGet(Duration.ofMinutes(2).toNanos());
+
+    for (int i = 0; i < 2; i++) {
+      CompletableFuture<byte[]> reply = sendRequest(pool);
+      answerAndClose(spare);
+      assertThat(reply.join()).isEmpty();
+    }
+    answerAndClose(server);
+
+    List<CompletableFuture<byte[]>> replies = List.of(sendRequest(pool), sendRequest(pool));
+    answerAndClose(server);
+    answerAndClose(spare);
+    replies.forEach(reply -> assertThat(reply.join()).isEmpty());
+  }
+
+  /** Returns once the pool has read the response and closed the connection. */
+  private static void answerAndClose(ServerSocket listener) throws IOException {
+    try (Socket socket = listener.accept()) {
+      socket.getInputStream().skipNBytes(1);
+      socket
+          .getOutputStream()
+          .write(
+              "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+                  .getBytes(StandardCharsets.US_ASCII));
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
   private HttpConnectionPool createPool(int loopCount, Duration queueTimeout) {
     return createPool(loopCount, loopCount, queueTimeout, "127.0.0.1", "1h");
   }
@@ -108,7 +152,18 @@ class HttpConnectionPoolTest {
                 S3Config.getVariable(S3Config.IDLE_TIMEOUT.key()),
                 idleTimeout));
     var pool =
-        new HttpConnectionPool(config, loops, maxConnections, queueTimeout, unused -> addresses);
+        new HttpConnectionPool(
+            config,
+            loops,
+            maxConnections,
+            queueTimeout,
+            unused -> addresses,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
     resources.register(pool::close);
     return pool;
   }

@@ -60,7 +60,6 @@ class SilentAddressRetryTest {
   }
 
   @Test
-  @KnownIssue(id = "review-n 5", failure = "addresses after two minutes")
   void addressGetsNoCallerUntilItHasResponded() {
     assertThat(chooseAddresses(2)).contains(SILENT);
     connector.recordFailure(SILENT);

@@ -1,6 +1,8 @@
 package io.listguard.protocol.rpc;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.listguard.common.Futures;
@@ -17,15 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Connects to one host name. It looks the name up on another thread, keeps the last addresses while
- * lookups are slow or fail, and skips an address at which a connection has failed.
+ * lookups are slow or fail, and skips an address at which a connection has failed for a minute. It
+ * skips a silent address until that has responded.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches the returned promise.
 public final class HostConnector {
@@ -58,6 +63,10 @@ public final class HostConnector {
 
   // Guarded by this.
   private final Map<InetAddress, Long> failureNanos = new HashMap<>();
+
+  /** When each silent address last timed out or was probed. */
+  private final Map<InetAddress, Long> silenceNanos = new ConcurrentHashMap<>();
+
   private List<InetAddress> addresses;
   private @Nullable CompletableFuture<Void> lookup;
   private long lookupNanos;
@@ -84,6 +93,21 @@ public final class HostConnector {
    */
   public ChannelFuture openConnection(
       Bootstrap bootstrap, BiFunction<Channel, InetSocketAddress, ChannelFuture> connector) {
+    return openConnection(bootstrap, this::chooseAddress, connector);
+  }
+
+  /** As {@link #openConnection}, to a result of {@link #takeAddressToProbe}. */
+  public ChannelFuture openProbe(
+      Bootstrap bootstrap,
+      InetAddress address,
+      BiFunction<Channel, InetSocketAddress, ChannelFuture> connector) {
+    return openConnection(bootstrap, () -> CompletableFuture.completedFuture(address), connector);
+  }
+
+  private ChannelFuture openConnection(
+      Bootstrap bootstrap,
+      Supplier<CompletableFuture<InetAddress>> addressSource,
+      BiFunction<Channel, InetSocketAddress, ChannelFuture> connector) {
     ChannelFuture registration = bootstrap.register();
     if (registration.cause() != null) {
       return registration;
@@ -97,7 +121,8 @@ public final class HostConnector {
             return;
           }
           Futures.addCallback(
-              chooseAddress()
+              addressSource
+                  .get()
                   .thenAcceptAsync(
                       address ->
                           connector
@@ -108,7 +133,7 @@ public final class HostConnector {
                                       recordSuccess(address);
                                       connected.trySuccess();
                                     } else {
-                                      recordFailure(address);
+                                      recordConnectFailure(address);
                                       connected.tryFailure(attempt.cause());
                                     }
                                   }),
@@ -148,6 +173,7 @@ public final class HostConnector {
       synchronized (this) {
         addresses = found;
         failureNanos.keySet().retainAll(found);
+        silenceNanos.keySet().retainAll(found);
       }
     } catch (UnknownHostException e) {
       throw new CompletionException(e);
@@ -167,7 +193,12 @@ public final class HostConnector {
 
   private boolean isUsable(InetAddress address) {
     Long failedNanos = failureNanos.get(address);
-    return failedNanos == null || ticker.read() - failedNanos > FAILURE_PENALTY.toNanos();
+    return !silenceNanos.containsKey(address)
+        && (failedNanos == null || hasPenaltyEnded(failedNanos));
+  }
+
+  private boolean hasPenaltyEnded(long startNanos) {
+    return ticker.read() - startNanos > FAILURE_PENALTY.toNanos();
   }
 
   /** Returns whether {@code address} has failed recently, and another has not. */
@@ -175,8 +206,33 @@ public final class HostConnector {
     return !isUsable(address) && hasUsableAddress();
   }
 
-  /** Skips {@code address} for a while. A caller reports one that connects but does not answer. */
-  public synchronized void recordFailure(InetAddress address) {
+  /** Skips {@code address}, which connects but does not answer, until {@link #recordResponse}. */
+  public void recordFailure(InetAddress address) {
+    silenceNanos.put(address, ticker.read());
+  }
+
+  public void recordResponse(InetAddress address) {
+    silenceNanos.remove(address);
+  }
+
+  /**
+   * Returns each silent address once per {@link #FAILURE_PENALTY}, for a request that no caller
+   * waits for. A sole address gets the callers' requests anyway.
+   */
+  public @Nullable InetAddress takeAddressToProbe() {
+    if (silenceNanos.isEmpty()) {
+      return null;
+    }
+    synchronized (this) {
+      InetAddress due =
+          Iterables.getFirst(Maps.filterValues(silenceNanos, this::hasPenaltyEnded).keySet(), null);
+      return due != null && hasUsableAddress() && silenceNanos.replace(due, ticker.read()) != null
+          ? due
+          : null;
+    }
+  }
+
+  private synchronized void recordConnectFailure(InetAddress address) {
     failureNanos.put(address, ticker.read());
   }
 
