@@ -47,7 +47,7 @@ public final class AuditLog implements AutoCloseable {
   private static final int MAX_WRITE_CHARS = 1 << 16;
 
   /** The longest that the line of a delete or overwrite waits for others, on a busy node. */
-  private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(8);
+  private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(24);
 
   private static final int FULL_SYNC_EVENT_COUNT = 512;
 

@@ -1,5 +1,7 @@
 package io.listguard.server.rpc;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -37,10 +39,15 @@ public final class TokenSigner {
 
   public static final String PREFIX = "lg1_";
 
+  private static final int MAX_SHARED_PRINCIPAL_COUNT = 1000;
   private static final int SIGNATURE_LENGTH = 32;
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 
   private final HashFunction hmac;
+
+  /** The connections of one token share its id and grants, which every request reads. */
+  private final Cache<Principal, Principal> principals =
+      Caffeine.newBuilder().maximumSize(MAX_SHARED_PRINCIPAL_COUNT).executor(Runnable::run).build();
 
   public TokenSigner(String clusterSecret) {
     hmac = Hashing.hmacSha256(clusterSecret.getBytes(UTF_8));
@@ -87,7 +94,7 @@ public final class TokenSigner {
       if (!hmac.hashBytes(payload).equals(signature)) {
         throw createError("this cluster did not issue it");
       }
-      return Principal.parseFrom(payload);
+      return principals.get(Principal.parseFrom(payload), principal -> principal);
     } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       throw createError("it is malformed");
     }
