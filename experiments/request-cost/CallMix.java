@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +35,7 @@ import java.util.stream.Stream;
  */
 public final class CallMix {
   private static final int NODE_COUNT = Integer.getInteger("nodes", 1);
+  private static final int ENTRY_NODE_COUNT = Integer.getInteger("entry-nodes", NODE_COUNT);
   private static final int CALL_RATE = Integer.getInteger("rate", 9000);
   private static final int CLIENT_COUNT = Integer.getInteger("clients", 2700);
   private static final int FILE_DIVISOR = Integer.getInteger("file-divisor", 1);
@@ -80,7 +83,7 @@ public final class CallMix {
       clients.add(
           ListGuardClient.builder()
               .environment(environment)
-              .fixedEndpoints(endpoints[i % endpoints.length])
+              .fixedEndpoints(endpoints[endpoints.length - 1 - i % ENTRY_NODE_COUNT])
               .transport(transport)
               .store(store)
               .timeout(Duration.ofSeconds(50))
@@ -328,7 +331,23 @@ public final class CallMix {
         }
       }
     }
+    addSentSegments(totals);
     return totals;
+  }
+
+  /** Adds the TCP segments that the nodes have sent on their open connections. */
+  private void addSentSegments(Map<String, Double> totals) throws IOException {
+    List<String> owners = new ArrayList<>();
+    for (ClusterProcess node : cluster.getProcesses(ProcessRole.INDEX)) {
+      owners.add("pid=" + node.findHandle().orElseThrow().pid() + ",");
+    }
+    Process sockets = new ProcessBuilder("ss", "-tinpOH").start();
+    for (String line : new String(sockets.getInputStream().readAllBytes()).split("\n")) {
+      Matcher count = Pattern.compile(" segs_out:(\\d+)").matcher(line);
+      if (owners.stream().anyMatch(line::contains) && count.find()) {
+        totals.merge("segments", Double.valueOf(count.group(1)), Double::sum);
+      }
+    }
   }
 
   /** The sum leaves out the compiler threads, which take minutes to finish on a few cores. */

@@ -6,7 +6,6 @@ import com.google.common.base.Ticker;
 import com.google.common.net.InetAddresses;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.HostConnector;
-import io.listguard.testing.KnownIssue;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;

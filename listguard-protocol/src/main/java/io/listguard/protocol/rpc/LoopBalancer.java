@@ -16,6 +16,7 @@ public final class LoopBalancer {
   private long intervalStartNanos;
   private volatile int intervalNumber;
   private volatile int activeCount;
+  private volatile boolean paced;
 
   LoopBalancer(List<PacedEventLoop> loops) {
     this.loops = loops;
@@ -36,6 +37,11 @@ public final class LoopBalancer {
   /** Returns the number of loops, from index 0, that should get work. */
   public int getActiveCount() {
     return activeCount;
+  }
+
+  /** Returns whether the loops have so many callers that they poll at an interval. */
+  public boolean isPaced() {
+    return paced;
   }
 
   void setActiveCount(int activeCount) {
@@ -77,6 +83,7 @@ public final class LoopBalancer {
     policy.recordInterval(
         totalLoad, maxLoad, pollInterval.isZero() ? 0 : callerCount.sumThenReset());
     setActiveCount(policy.getActiveCount());
-    loops.forEach(loop -> loop.setPollInterval(policy.isPaced() ? pollInterval : Duration.ZERO));
+    paced = policy.isPaced();
+    loops.forEach(loop -> loop.setPollInterval(paced ? pollInterval : Duration.ZERO));
   }
 }

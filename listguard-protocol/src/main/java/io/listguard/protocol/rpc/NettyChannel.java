@@ -64,10 +64,9 @@ final class NettyChannel implements RpcChannel {
   private final TimeoutTicker ticker;
   private final HostAndPort address;
   private final HostConnector connector;
-  private final String token;
+  private final Handshake handshake;
   private final @Nullable SslContext tls;
   private final AdaptiveTimeout heartbeatTimeout;
-  private final boolean control;
 
   private @Nullable Connection connection;
   private boolean unresponsive;
@@ -97,19 +96,17 @@ final class NettyChannel implements RpcChannel {
       EventLoops eventLoops,
       EventLoop loop,
       HostAndPort address,
-      String token,
+      Handshake handshake,
       @Nullable SslContext tls,
-      Duration minHeartbeatTimeout,
-      boolean control) {
+      Duration minHeartbeatTimeout) {
     this.loop = loop;
     this.ticker = eventLoops.getTicker(loop);
     this.address = address;
     connector =
         new HostConnector(address.getHost(), address.getPort(), HostConnector.Selection.FIRST);
-    this.token = token;
+    this.handshake = handshake;
     this.tls = tls;
     this.heartbeatTimeout = new AdaptiveTimeout(minHeartbeatTimeout, System.nanoTime());
-    this.control = control;
   }
 
   private long getHeartbeatTimeoutTicks() {
@@ -272,13 +269,6 @@ final class NettyChannel implements RpcChannel {
     }
 
     private void sendHandshake() {
-      var handshake =
-          Handshake.newBuilder()
-              .setMinWireVersion(WireVersions.CURRENT.min())
-              .setMaxWireVersion(WireVersions.CURRENT.max())
-              .setToken(token)
-              .setControl(control)
-              .build();
       writer.writeFrame(FrameHeader.HANDSHAKE, 0, RpcMessage.of(handshake));
     }
 

@@ -1,5 +1,7 @@
 package io.listguard.protocol.rpc;
 
+import java.util.concurrent.TimeUnit;
+import io.listguard.protocol.wire.Handshake;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -42,14 +44,30 @@ public final class NettyTransport implements RpcTransport {
 
   /** Opens a channel on {@code loop}, so that calls from that loop involve no other thread. */
   public RpcChannel openChannel(HostAndPort address, EventLoop loop) {
-    return new NettyChannel(
-        eventLoops, loop, address, token, tls, heartbeatTimeout, /* control= */ false);
+    return createChannel(address, loop, Handshake.newBuilder());
+  }
+
+  /**
+   * As {@link #openChannel}, for an index node that sends its requests in bursts. A reply leaves
+   * with those of the next burst, or after {@code maxReplyDelay}, which may be zero.
+   */
+  public RpcChannel openBatchChannel(HostAndPort address, EventLoop loop, Duration maxReplyDelay) {
+    int delayMicros = Math.toIntExact(TimeUnit.MICROSECONDS.convert(maxReplyDelay));
+    return createChannel(address, loop, Handshake.newBuilder().setMaxReplyDelayMicros(delayMicros));
   }
 
   @Override
   public RpcChannel openControlChannel(HostAndPort address) {
-    EventLoop loop = eventLoops.getGroup().next();
-    return new NettyChannel(
-        eventLoops, loop, address, token, tls, heartbeatTimeout, /* control= */ true);
+    return createChannel(address, eventLoops.getGroup().next(), Handshake.newBuilder().setControl(true));
+  }
+
+  private RpcChannel createChannel(HostAndPort address, EventLoop loop, Handshake.Builder options) {
+    Handshake handshake =
+        options
+            .setMinWireVersion(WireVersions.CURRENT.min())
+            .setMaxWireVersion(WireVersions.CURRENT.max())
+            .setToken(token)
+            .build();
+    return new NettyChannel(eventLoops, loop, address, handshake, tls, heartbeatTimeout);
   }
 }

@@ -47,6 +47,8 @@ final class ServerConnection extends FrameReader {
   /** Whether the connection follows the balancer of the server's loops. */
   private boolean balanced;
 
+  private int maxReplyDelayMicros;
+  private @Nullable Future<?> flushTimer;
   private int lastIntervalNumber = -1;
   private @Nullable Principal principal;
   private boolean established;
@@ -59,12 +61,20 @@ final class ServerConnection extends FrameReader {
     this.socket = socket;
     this.connectionNumber = connectionNumber;
     this.loop = new MovableSocket(socket);
-    this.writer = new FrameWriter(socket, loop);
+    this.writer = new FrameWriter(socket, this::scheduleFlush);
     this.handshakeTimeout =
         socket
             .eventLoop()
             .schedule(
                 () -> socket.close(), RpcServer.HANDSHAKE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void scheduleFlush(Runnable flush) {
+    if (maxReplyDelayMicros > 0) {
+      flushTimer = socket.eventLoop().schedule(() -> loop.runOrQueue(flush), maxReplyDelayMicros, TimeUnit.MICROSECONDS);
+    } else {
+      loop.execute(flush);
+    }
   }
 
   @Override
@@ -183,7 +193,10 @@ final class ServerConnection extends FrameReader {
           (balanced ? server.loops() : server.controlLoops())
               .getBalancer()
               .selectLoop(connectionNumber),
-          () -> writeHandshakeReply(header, wireVersion));
+          () -> {
+  writeHandshakeReply(header, wireVersion);
+  maxReplyDelayMicros = limited ? 0 : handshake.getMaxReplyDelayMicros();
+});
     } catch (RequestException e) {
       writeFailure(header, e);
       writer.flush();
@@ -285,6 +298,11 @@ final class ServerConnection extends FrameReader {
         && System.nanoTime() - lastPongNanos > PONG_INTERVAL_NANOS) {
       lastPongNanos = System.nanoTime();
       writePong();
+    }
+    if (flushTimer != null) {
+      flushTimer.cancel(false);
+      flushTimer = null;
+      writer.flush();
     }
     if (balanced) {
       followBalancer();

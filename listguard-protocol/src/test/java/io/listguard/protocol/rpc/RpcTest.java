@@ -272,6 +272,43 @@ class RpcTest {
     assertThat(blocking).isNotDone();
   }
 
+  private RpcChannel openBatchChannel(String token, Duration maxReplyDelay) {
+    EventLoops loops = EventLoops.getShared();
+    RpcChannel channel = new NettyTransport(loops, token, null, TIMEOUT).openBatchChannel(address, loops.chooseLoop(), maxReplyDelay);
+    awaitConnection(channel);
+    return channel;
+  }
+
+  /** Returns a call whose handler has finished after the server had read it. */
+  private CompletableFuture<String> finishLateCall(RpcChannel channel) {
+    var call = sendText(channel, "delay");
+    await().until(() -> handledRequests.contains("delay"));
+    serverLoops.getGroup().submit(() -> release.complete(null)).syncUninterruptibly();
+    return call;
+  }
+
+  @Test
+  void lateReplyOfABatchChannelLeavesWithThatOfTheNextRequest() {
+    RpcChannel channel = openBatchChannel("node", TIMEOUT);
+    var late = finishLateCall(channel);
+    awaitConnection(openChannel("node"));
+    assertThat(late).isNotDone();
+
+    assertThat(sendText(channel, "next").join()).isEqualTo("next");
+
+    assertThat(late).isCompletedWithValue("delay");
+  }
+
+  @Test
+  void lateReplyOfABatchChannelLeavesAfterItsDelay() {
+    assertThat(finishLateCall(openBatchChannel("node", Duration.ofMillis(5))).join()).isEqualTo("delay");
+  }
+
+  @Test
+  void clientCannotDelayItsReplies() {
+    assertThat(finishLateCall(openBatchChannel("client", TIMEOUT)).join()).isEqualTo("delay");
+  }
+
   @Test
   void aSlowHandlerFailsOnlyTheCallWhoseTimeoutHasPassed() {
     RpcChannel channel = openChannel("client", NettyTransport.DEFAULT_HEARTBEAT_TIMEOUT);

@@ -1,5 +1,7 @@
 package io.listguard.server.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.server.replication.topology.Members;
@@ -19,13 +21,18 @@ import java.util.function.IntFunction;
  * first asks only the followers that formed the last quorum, which halves the messages of a busy
  * leader (journal/1102-one-follower-confirms.md). Thread-safe.
  *
- * <p>Invariant: a poll counts only replies to its own requests.
+ * <p>Invariant: a poll counts only replies to its own requests, and starts after each of its callers
+ * has called.
  */
 final class QuorumPoller {
-  /** A silent follower delays a poll by at most this time. */
+  /** A silent follower, or the limit of running polls, delays a caller by at most this time. */
   static final Duration INTERVAL = Duration.ofMillis(5);
 
+  /** Further callers share the next poll, so slow round trips cost no more messages. */
+  static final int MAX_RUNNING_POLL_COUNT = 4;
+
   private final int nodeId;
+  private final Supplier<Members> memberSource;
   private final IntFunction<CompletableFuture<Boolean>> askFollower;
   private final Executor intervalTimer;
 
@@ -33,33 +40,68 @@ final class QuorumPoller {
   private Set<Integer> lastQuorumIds = Set.of();
   private List<Poll> intervalPolls = new ArrayList<>();
   private boolean timerRunning;
+  private int runningPollCount;
+  private @Nullable CompletableFuture<Boolean> nextResult;
 
   /** {@code intervalTimer} runs a task after {@link #INTERVAL}. */
   QuorumPoller(
-      int nodeId, IntFunction<CompletableFuture<Boolean>> askFollower, Executor intervalTimer) {
+      int nodeId, Supplier<Members> memberSource, IntFunction<CompletableFuture<Boolean>> askFollower, Executor intervalTimer) {
     this.nodeId = nodeId;
+    this.memberSource = memberSource;
     this.askFollower = askFollower;
     this.intervalTimer = intervalTimer;
   }
 
-  /** Returns whether this node and the agreeing followers are a quorum of {@code members}. */
-  CompletableFuture<Boolean> pollQuorum(Members members) {
-    var poll = new Poll(members);
-    poll.recordReply(nodeId, true);
-    if (poll.result.isDone()) {
-      return poll.result;
-    }
-    Iterable<Integer> firstIds;
+  /** Returns whether this node and the agreeing followers are a quorum. */
+  CompletableFuture<Boolean> pollQuorum() {
+    CompletableFuture<Boolean> result;
     synchronized (this) {
-      firstIds =
-          timerRunning && members.hasQuorum(lastQuorumIds::contains)
-              ? lastQuorumIds
-              : members.allIds();
-      intervalPolls.add(poll);
-      startTimer();
+      if (nextResult == null) {
+        nextResult = new CompletableFuture<>();
+      }
+      result = nextResult;
+      if (runningPollCount >= MAX_RUNNING_POLL_COUNT) {
+        startTimer();
+        return result;
+      }
     }
-    poll.askNodes(firstIds);
-    return poll.result;
+    startNextPoll();
+    return result;
+  }
+
+  /** Does nothing if no caller waits. */
+  private void startNextPoll() {
+    CompletableFuture<Boolean> result;
+    synchronized (this) {
+      result = nextResult;
+      if (result == null) {
+        return;
+      }
+      nextResult = null;
+      runningPollCount++;
+    }
+    Members members = memberSource.get();
+    var poll = new Poll(members);
+    Futures.addCallback(poll.result, agreed -> endPoll(result, agreed), result::completeExceptionally);
+    poll.recordReply(nodeId, true);
+    if (!poll.result.isDone()) {
+      poll.askNodes(selectFirstIds(poll));
+    }
+  }
+
+  private synchronized Iterable<Integer> selectFirstIds(Poll poll) {
+    boolean asksLastQuorum = timerRunning && poll.members.hasQuorum(lastQuorumIds::contains);
+    intervalPolls.add(poll);
+    startTimer();
+    return asksLastQuorum ? lastQuorumIds : poll.members.allIds();
+  }
+
+  private void endPoll(CompletableFuture<Boolean> result, boolean agreed) {
+    synchronized (this) {
+      runningPollCount--;
+    }
+    startNextPoll();
+    result.complete(agreed);
   }
 
   private void startTimer() {
@@ -80,6 +122,7 @@ final class QuorumPoller {
       }
     }
     polls.forEach(poll -> poll.askNodes(poll.members.allIds()));
+    startNextPoll();
   }
 
   private synchronized void setLastQuorum(Set<Integer> nodeIds) {

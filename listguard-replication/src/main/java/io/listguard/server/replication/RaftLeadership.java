@@ -55,7 +55,7 @@ final class RaftLeadership implements Leadership {
     poller =
         new QuorumPoller(
             host.config().nodeId(),
-            this::hasNoLaterTerm,
+            replica::getMembers, this::hasNoLaterTerm,
             CompletableFuture.delayedExecutor(
                 QuorumPoller.INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
   }
@@ -126,7 +126,7 @@ final class RaftLeadership implements Leadership {
       return CompletableFuture.failedFuture(createError(ErrorCode.UNAVAILABLE, "has ended"));
     }
     return poller
-        .pollQuorum(replica.getMembers())
+        .pollQuorum()
         .thenAccept(
             confirmed -> {
               if (!confirmed) {

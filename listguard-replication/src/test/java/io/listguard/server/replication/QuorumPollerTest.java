@@ -18,7 +18,8 @@ class QuorumPollerTest {
 
   private final Map<Integer, CompletableFuture<Boolean>> requests = new HashMap<>();
   private final Queue<Runnable> timers = new ArrayDeque<>();
-  private final QuorumPoller poller = new QuorumPoller(0, this::askFollower, timers::add);
+  private Members currentMembers = THREE_NODES;
+  private final QuorumPoller poller = new QuorumPoller(0, this::getMembers, this::askFollower, timers::add);
 
   private static Members createMembers(List<Integer> nodeIds) {
     return new Members(nodeIds, List.of(), nodeIds, 0);
@@ -32,8 +33,13 @@ class QuorumPollerTest {
 
   private CompletableFuture<Boolean> startPoll(Members members) {
     requests.clear();
-    return poller.pollQuorum(members);
+    currentMembers = members;
+    return poller.pollQuorum();
   }
+
+  private Members getMembers() {
+ return currentMembers;
+ }
 
   private void formQuorumWithNode2() {
     CompletableFuture<Boolean> result = startPoll(THREE_NODES);
@@ -98,6 +104,41 @@ class QuorumPollerTest {
     assertThat(startPoll(createMembers(List.of(0, 1, 3)))).isNotDone();
 
     assertThat(requests).containsOnlyKeys(1, 3);
+  }
+
+  /** Returns the request to node 2 of the first poll. */
+  private CompletableFuture<Boolean> startMaxPolls() {
+    formQuorumWithNode2();
+    assertThat(startPoll(THREE_NODES)).isNotDone();
+    CompletableFuture<Boolean> first = requests.get(2);
+    for (int i = 1; i < QuorumPoller.MAX_RUNNING_POLL_COUNT; i++) {
+      assertThat(startPoll(THREE_NODES)).isNotDone();
+    }
+    return first;
+  }
+
+  @Test
+  void callersBeyondTheLimitShareAPollThatStartsAfterThem() {
+    CompletableFuture<Boolean> earlierReply = startMaxPolls();
+    List<CompletableFuture<Boolean>> results = List.of(startPoll(THREE_NODES), poller.pollQuorum());
+    assertThat(requests).isEmpty();
+
+    earlierReply.complete(true);
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+    requests.get(2).complete(true);
+
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(true));
+  }
+
+  @Test
+  void callerBeyondTheLimitWaitsOneIntervalForUnansweredPolls() {
+    assertThat(startMaxPolls()).isNotDone();
+    CompletableFuture<Boolean> result = startPoll(THREE_NODES);
+
+    timers.remove().run();
+    requests.get(2).complete(true);
+
+    assertThat(result).isCompletedWithValue(true);
   }
 
   @Test

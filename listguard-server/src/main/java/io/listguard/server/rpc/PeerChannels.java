@@ -1,5 +1,7 @@
 package io.listguard.server.rpc;
 
+import io.listguard.server.index.proto.PartitionRequest;
+import java.util.concurrent.TimeUnit;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -54,10 +56,17 @@ public final class PeerChannels implements PeerTransport {
 
   private static final int FULL_OPERATION_COUNT = 128;
 
+  /** A busy node sends about this many packets of small requests a second to all its peers. */
+  private static final int MAX_BATCHES_PER_SECOND = 3000;
+
+  /** The client loops' own polls already batch as much as a shorter tick would. */
+  private static final long MIN_TICK_NANOS = Duration.ofMillis(1).toNanos();
+
   /**
    * A connection belongs to the calling event loop, or to the transport's if {@code loop} is null.
+   * Only one that carries batches lets its replies wait.
    */
-  private record Route(int nodeId, @Nullable EventLoop loop) {}
+  private record Route(int nodeId, @Nullable EventLoop loop, long maxReplyDelayNanos) {}
 
   private final Map<Route, RpcChannel> channels = new ConcurrentHashMap<>();
   private final Map<Integer, SendBatcher> batchers = new ConcurrentHashMap<>();
@@ -125,7 +134,10 @@ public final class PeerChannels implements PeerTransport {
     return rowsByGroupId.apply(partition + 1);
   }
 
-  /** On a congested network, small reads and writes share a few packets per round trip. */
+  /**
+   * On a congested network, and on a busy node with many peers, the small reads and writes to one
+   * peer share a connection and few packets (journal/1104-packets-between-nodes.md).
+   */
   @Override
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {
     long intervalNanos = getBatchIntervalNanos(nodeId, request);
@@ -135,7 +147,7 @@ public final class PeerChannels implements PeerTransport {
     }
     return request.getPartition().hasOperation()
         ? sendOperation(nodeId, request, timeout)
-        : callNow(nodeId, request, timeout);
+        : callNow(nodeId, request, timeout, /* maxReplyDelayNanos= */ 0);
   }
 
   /**
@@ -152,7 +164,7 @@ public final class PeerChannels implements PeerTransport {
                 request,
                 timeout,
                 send -> getBatcher(nodeId).addPacedSend(operationPacer, send))
-            : Futures.call(() -> callNow(nodeId, request, timeout));
+            : Futures.call(() -> callNow(nodeId, request, timeout, /* maxReplyDelayNanos= */ 0));
     return response.whenComplete((value, failure) -> operationPacer.recordCompletions(1));
   }
 
@@ -164,25 +176,40 @@ public final class PeerChannels implements PeerTransport {
   private CompletableFuture<PeerResponse> callInBatch(
       int nodeId, PeerRequest request, Duration timeout, Executor batch) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(unused -> callNow(nodeId, request, timeout), batch)
+        .thenComposeAsync(unused -> callNow(nodeId, request, timeout, getTickNanos()), batch)
         .whenCompleteAsync((value, failure) -> {}, scheduler.getCallerExecutor());
   }
 
   /** Returns 0 for a request that is not batched. */
   private long getBatchIntervalNanos(int nodeId, PeerRequest request) {
-    long nanos = roundTripNanos.applyAsLong(nodeId);
-    if (nanos < CONGESTED_ROUND_TRIP_NANOS || !isSmall(request)) {
+    PartitionRequest body = request.getPartition();
+    long congestedNanos = getCongestedRoundTripNanos(nodeId);
+    long intervalNanos;
+    if (body.hasReadShard()) {
+      intervalNanos = Math.max(getTickNanos(), congestedNanos / READ_BATCHES_PER_ROUND_TRIP);
+    } else if (body.hasWrite() || (body.hasOperation() && congestedNanos != 0)) {
+      intervalNanos = Math.max(getTickNanos(), congestedNanos);
+    } else {
       return 0;
     }
-    if (request.getPartition().hasReadShard()) {
-      return nanos / READ_BATCHES_PER_ROUND_TRIP;
-    }
-    return request.getPartition().hasWrite() || request.getPartition().hasOperation() ? nanos : 0;
+    return intervalNanos != 0 && isSmall(request) ? intervalNanos : 0;
+  }
+
+  /** Returns 0 unless the network to the node is congested. */
+  private long getCongestedRoundTripNanos(int nodeId) {
+    long nanos = roundTripNanos.applyAsLong(nodeId);
+    return nanos < CONGESTED_ROUND_TRIP_NANOS ? 0 : nanos;
+  }
+
+  /** Returns the shortest time between two batches to one peer, which is 0 for a quiet node. */
+  private long getTickNanos() {
+    long nanos = (addresses.get().size() - 1) * TimeUnit.SECONDS.toNanos(1) / MAX_BATCHES_PER_SECOND;
+    return nanos > MIN_TICK_NANOS && sendLoops.isPaced() ? nanos : 0;
   }
 
   /** A small request from an event loop stays on it. Any other continues in the worker pool. */
   private CompletableFuture<PeerResponse> callNow(
-      int nodeId, PeerRequest request, Duration timeout) {
+      int nodeId, PeerRequest request, Duration timeout, long maxReplyDelayNanos) {
     // Each of the connections to a silent node would otherwise wait for its own heartbeat timeout.
     if (isNodeDown(nodeId)) {
       return CompletableFuture.failedFuture(RpcException.neverSent("Node " + nodeId + " is down"));
@@ -192,7 +219,7 @@ public final class PeerChannels implements PeerTransport {
             ? caller
             : null;
     var response =
-        send(new Route(nodeId, loop), RpcService.PEER, request, PeerResponse.parser(), timeout);
+        send(new Route(nodeId, loop, maxReplyDelayNanos), RpcService.PEER, request, PeerResponse.parser(), timeout);
     return loop != null ? response : response.whenCompleteAsync((value, failure) -> {}, scheduler);
   }
 
@@ -207,7 +234,7 @@ public final class PeerChannels implements PeerTransport {
   }
 
   public CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout) {
-    return send(new Route(nodeId, null), RpcService.CLIENT, request, Response.parser(), timeout)
+    return send(new Route(nodeId, null, /* maxReplyDelayNanos= */ 0), RpcService.CLIENT, request, Response.parser(), timeout)
         .thenApply(
             response -> {
               if (response.hasFailure()) {
@@ -224,7 +251,7 @@ public final class PeerChannels implements PeerTransport {
     }
     return route.loop == null
         ? transport.openChannel(address)
-        : transport.openChannel(address, route.loop);
+        : transport.openBatchChannel(address, route.loop, Duration.ofNanos(route.maxReplyDelayNanos));
   }
 
   private <T extends MessageLite> CompletableFuture<T> send(

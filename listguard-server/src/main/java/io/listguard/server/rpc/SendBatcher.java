@@ -32,7 +32,7 @@ final class SendBatcher {
     if (sends.size() == 1 || sendDueNanos - dueNanos < 0) {
       dueNanos = sendDueNanos;
       long scheduledBatchNumber = batchNumber;
-      scheduler.scheduleSignal(
+      scheduler.scheduleBatchSignal(
           Duration.ofNanos(Math.max(0, dueNanos - scheduler.nanoTime())),
           () -> sendLoop.execute(() -> takeBatch(scheduledBatchNumber).forEach(Runnable::run)));
     }
