@@ -70,7 +70,7 @@ public final class CallMix {
   private CallMix(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
     Map<String, String> environment = cluster.getEnvironment();
-    var loops = new EventLoops("generator", 1, Duration.ofMillis(Integer.getInteger("poll-ms", 1)));
+    var loops = new EventLoops("generator", Integer.getInteger("loops", 1), Duration.ofMillis(1));
     var transport =
         new NettyTransport(
             loops,

@@ -1,11 +1,11 @@
 package io.listguard.protocol.rpc;
 
-import java.util.concurrent.TimeUnit;
-import io.listguard.protocol.wire.Handshake;
 import com.google.common.net.HostAndPort;
+import io.listguard.protocol.wire.Handshake;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Opens TCP channels that authenticate with one token. It owns no resources. */
@@ -58,7 +58,8 @@ public final class NettyTransport implements RpcTransport {
 
   @Override
   public RpcChannel openControlChannel(HostAndPort address) {
-    return createChannel(address, eventLoops.getGroup().next(), Handshake.newBuilder().setControl(true));
+    return createChannel(
+        address, eventLoops.getGroup().next(), Handshake.newBuilder().setControl(true));
   }
 
   private RpcChannel createChannel(HostAndPort address, EventLoop loop, Handshake.Builder options) {

@@ -71,7 +71,10 @@ final class ServerConnection extends FrameReader {
 
   private void scheduleFlush(Runnable flush) {
     if (maxReplyDelayMicros > 0) {
-      flushTimer = socket.eventLoop().schedule(() -> loop.runOrQueue(flush), maxReplyDelayMicros, TimeUnit.MICROSECONDS);
+      flushTimer =
+          socket
+              .eventLoop()
+              .schedule(() -> loop.runOrQueue(flush), maxReplyDelayMicros, TimeUnit.MICROSECONDS);
     } else {
       loop.execute(flush);
     }
@@ -194,9 +197,9 @@ final class ServerConnection extends FrameReader {
               .getBalancer()
               .selectLoop(connectionNumber),
           () -> {
-  writeHandshakeReply(header, wireVersion);
-  maxReplyDelayMicros = limited ? 0 : handshake.getMaxReplyDelayMicros();
-});
+            writeHandshakeReply(header, wireVersion);
+            maxReplyDelayMicros = limited ? 0 : handshake.getMaxReplyDelayMicros();
+          });
     } catch (RequestException e) {
       writeFailure(header, e);
       writer.flush();

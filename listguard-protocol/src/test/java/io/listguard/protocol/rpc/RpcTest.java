@@ -274,7 +274,9 @@ class RpcTest {
 
   private RpcChannel openBatchChannel(String token, Duration maxReplyDelay) {
     EventLoops loops = EventLoops.getShared();
-    RpcChannel channel = new NettyTransport(loops, token, null, TIMEOUT).openBatchChannel(address, loops.chooseLoop(), maxReplyDelay);
+    RpcChannel channel =
+        new NettyTransport(loops, token, null, TIMEOUT)
+            .openBatchChannel(address, loops.chooseLoop(), maxReplyDelay);
     awaitConnection(channel);
     return channel;
   }
@@ -301,7 +303,8 @@ class RpcTest {
 
   @Test
   void lateReplyOfABatchChannelLeavesAfterItsDelay() {
-    assertThat(finishLateCall(openBatchChannel("node", Duration.ofMillis(5))).join()).isEqualTo("delay");
+    assertThat(finishLateCall(openBatchChannel("node", Duration.ofMillis(5))).join())
+        .isEqualTo("delay");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.listguard.server.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import io.listguard.common.Futures;
 import io.listguard.server.replication.topology.Members;
@@ -15,14 +13,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a group's followers a question until a quorum agrees. A poll that closely follows another
  * first asks only the followers that formed the last quorum, which halves the messages of a busy
  * leader (journal/1102-one-follower-confirms.md). Thread-safe.
  *
- * <p>Invariant: a poll counts only replies to its own requests, and starts after each of its callers
- * has called.
+ * <p>Invariant: a poll counts only replies to its own requests, and starts after each of its
+ * callers has called.
  */
 final class QuorumPoller {
   /** A silent follower, or the limit of running polls, delays a caller by at most this time. */
@@ -45,7 +45,10 @@ final class QuorumPoller {
 
   /** {@code intervalTimer} runs a task after {@link #INTERVAL}. */
   QuorumPoller(
-      int nodeId, Supplier<Members> memberSource, IntFunction<CompletableFuture<Boolean>> askFollower, Executor intervalTimer) {
+      int nodeId,
+      Supplier<Members> memberSource,
+      IntFunction<CompletableFuture<Boolean>> askFollower,
+      Executor intervalTimer) {
     this.nodeId = nodeId;
     this.memberSource = memberSource;
     this.askFollower = askFollower;
@@ -82,7 +85,8 @@ final class QuorumPoller {
     }
     Members members = memberSource.get();
     var poll = new Poll(members);
-    Futures.addCallback(poll.result, agreed -> endPoll(result, agreed), result::completeExceptionally);
+    Futures.addCallback(
+        poll.result, agreed -> endPoll(result, agreed), result::completeExceptionally);
     poll.recordReply(nodeId, true);
     if (!poll.result.isDone()) {
       poll.askNodes(selectFirstIds(poll));

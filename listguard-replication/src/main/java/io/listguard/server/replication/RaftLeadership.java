@@ -55,7 +55,8 @@ final class RaftLeadership implements Leadership {
     poller =
         new QuorumPoller(
             host.config().nodeId(),
-            replica::getMembers, this::hasNoLaterTerm,
+            replica::getMembers,
+            this::hasNoLaterTerm,
             CompletableFuture.delayedExecutor(
                 QuorumPoller.INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Runnable::run));
   }

@@ -19,7 +19,8 @@ class QuorumPollerTest {
   private final Map<Integer, CompletableFuture<Boolean>> requests = new HashMap<>();
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private Members currentMembers = THREE_NODES;
-  private final QuorumPoller poller = new QuorumPoller(0, this::getMembers, this::askFollower, timers::add);
+  private final QuorumPoller poller =
+      new QuorumPoller(0, this::getMembers, this::askFollower, timers::add);
 
   private static Members createMembers(List<Integer> nodeIds) {
     return new Members(nodeIds, List.of(), nodeIds, 0);
@@ -38,8 +39,8 @@ class QuorumPollerTest {
   }
 
   private Members getMembers() {
- return currentMembers;
- }
+    return currentMembers;
+  }
 
   private void formQuorumWithNode2() {
     CompletableFuture<Boolean> result = startPoll(THREE_NODES);

@@ -1,7 +1,5 @@
 package io.listguard.server.rpc;
 
-import io.listguard.server.index.proto.PartitionRequest;
-import java.util.concurrent.TimeUnit;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -21,6 +19,7 @@ import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.Pacer;
 import io.listguard.server.index.common.PartitionRequests;
 import io.listguard.server.index.common.PeerTransport;
+import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.index.proto.PeerRequest;
 import io.listguard.server.index.proto.PeerResponse;
 import io.listguard.server.replication.proto.TermReport;
@@ -33,6 +32,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -203,7 +203,8 @@ public final class PeerChannels implements PeerTransport {
 
   /** Returns the shortest time between two batches to one peer, which is 0 for a quiet node. */
   private long getTickNanos() {
-    long nanos = (addresses.get().size() - 1) * TimeUnit.SECONDS.toNanos(1) / MAX_BATCHES_PER_SECOND;
+    long nanos =
+        (addresses.get().size() - 1) * TimeUnit.SECONDS.toNanos(1) / MAX_BATCHES_PER_SECOND;
     return nanos > MIN_TICK_NANOS && sendLoops.isPaced() ? nanos : 0;
   }
 
@@ -219,7 +220,12 @@ public final class PeerChannels implements PeerTransport {
             ? caller
             : null;
     var response =
-        send(new Route(nodeId, loop, maxReplyDelayNanos), RpcService.PEER, request, PeerResponse.parser(), timeout);
+        send(
+            new Route(nodeId, loop, maxReplyDelayNanos),
+            RpcService.PEER,
+            request,
+            PeerResponse.parser(),
+            timeout);
     return loop != null ? response : response.whenCompleteAsync((value, failure) -> {}, scheduler);
   }
 
@@ -234,7 +240,12 @@ public final class PeerChannels implements PeerTransport {
   }
 
   public CompletableFuture<Response> sendRequest(int nodeId, Request request, Duration timeout) {
-    return send(new Route(nodeId, null, /* maxReplyDelayNanos= */ 0), RpcService.CLIENT, request, Response.parser(), timeout)
+    return send(
+            new Route(nodeId, null, /* maxReplyDelayNanos= */ 0),
+            RpcService.CLIENT,
+            request,
+            Response.parser(),
+            timeout)
         .thenApply(
             response -> {
               if (response.hasFailure()) {
@@ -251,7 +262,8 @@ public final class PeerChannels implements PeerTransport {
     }
     return route.loop == null
         ? transport.openChannel(address)
-        : transport.openBatchChannel(address, route.loop, Duration.ofNanos(route.maxReplyDelayNanos));
+        : transport.openBatchChannel(
+            address, route.loop, Duration.ofNanos(route.maxReplyDelayNanos));
   }
 
   private <T extends MessageLite> CompletableFuture<T> send(
