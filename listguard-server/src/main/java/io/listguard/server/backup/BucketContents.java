@@ -16,6 +16,7 @@ import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.DirectoryMarkers;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupRequest;
@@ -24,6 +25,7 @@ import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.server.bucket.proto.FallbackCopy;
 import io.listguard.server.bucket.rows.CopyOrigin;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.Removals;
 import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.proto.Removal;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -283,6 +286,19 @@ final class BucketContents {
                 store.headObject(key).thenApply(Optional::of),
                 ObjectStoreException.Kind.NOT_FOUND,
                 absence -> completedFuture(Optional.empty())));
+  }
+
+  /** Adds the objects of the undeleted files, which no directory of the namespace lists. */
+  void addRetainedSources() throws IOException {
+    Set<String> prefixes = new TreeSet<>();
+    sourceKeys.stream()
+        .filter(key -> key.startsWith(NamespacePath.HISTORY.toPrefix()))
+        .forEach(key -> prefixes.add(ReconcilerKeys.getParentPrefix(key)));
+    for (String prefix : prefixes) {
+      listLevel(prefix).objects().values().stream()
+          .filter(object -> isSourceKey(object.key()))
+          .forEach(this::addUnreferenced);
+    }
   }
 
   void addStagingObjects(Iterable<ObjectSummary> objects) {

@@ -62,7 +62,8 @@ public final class Restore {
   private final TaskRunner tasks;
   private final RetainedObjects retainedObjects;
   private final StagingCopier copier;
-  private final String clusterId;
+  private final String lostAndFoundName;
+  private final HistoryRestore history;
   private final AtomicLong directoryCount = new AtomicLong();
 
   /** Follows the takeover, or has the stand-ins of a dry run. */
@@ -78,7 +79,9 @@ public final class Restore {
     this.report = report;
     bucket =
         new BucketContents(connection, header, retainedObjects::listTombstones, Long.MAX_VALUE);
-    clusterId = takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
+    lostAndFoundName =
+        "lost+found-"
+            + takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
     copier = new StagingCopier(connection, takeover, takeover.equals(DryRunConnection.TAKEOVER));
     rootTarget =
         RestoredDirectory.openRoot(
@@ -88,6 +91,9 @@ public final class Restore {
                     .getDirectoryId(),
             copier);
     root = DirectoryRestore.openRoot(rootTarget, bucket, report);
+    history =
+        new HistoryRestore(
+            connection, bucket, rootTarget.openHistory(), "/" + lostAndFoundName, report);
     tasks = new TaskRunner(connection.getExecutor());
   }
 
@@ -267,6 +273,7 @@ public final class Restore {
         file,
         page -> {
           bucket.addRows(page);
+          history.addRows(page.getRows());
           if (page.getRows().getRetainedKeysCount() > 0) {
             retainedObjects.addTombstones(page.getRows().getRetainedKeysList());
             sendRows(page.getRows(), /* followsPrunes= */ false);
@@ -386,14 +393,16 @@ public final class Restore {
     rootTarget.releaseObjects(redundantKeys);
     bucket.addStagingObjects(
         Iterables.filter(staged, object -> !redundantKeys.contains(object.key())));
+    bucket.addRetainedSources();
     runBottomUp(List.of(root), DirectoryRestore::restoreDisplacedFiles);
     runBottomUp(List.of(root), DirectoryRestore::dropEmptyEntriesIfRemoved);
     runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
+    history.restoreHistory();
   }
 
   private void finishRestore() throws IOException {
     RestoredDirectory lostAndFound =
-        rootTarget.resolveChild("lost+found-" + clusterId, Entry.getDefaultInstance());
+        rootTarget.resolveChild(lostAndFoundName, Entry.getDefaultInstance());
     copier.startOrphans();
     for (ObjectSummary object : bucket.getUnreferenced()) {
       tasks.startTask(

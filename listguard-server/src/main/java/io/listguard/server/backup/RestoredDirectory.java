@@ -11,6 +11,8 @@ import io.listguard.protocol.wire.DirectoryEntry.MarkerState;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredPage;
 import io.listguard.server.index.format.DirectoryIds;
+import io.listguard.server.namespace.IndexedDirectory;
+import io.listguard.server.namespace.PathResolver;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -55,15 +57,25 @@ final class RestoredDirectory {
     modificationTimeMillis = entry.getModificationTimeMillis();
     markerState = entry.getDirectory().getMarkerState();
     markerDeletedSecond = entry.getDirectory().getMarkerDeletedEpochSecond();
-    prefix = parent == null ? "" : parent.prefix + name + "/";
-    id = parent == null ? DirectoryIds.ROOT : 0;
+    id = parent == null ? entry.getDirectory().getDirectoryId() : 0;
+    prefix =
+        parent == null
+            ? requireNonNull(PathResolver.findRootPath(id)).toPrefix()
+            : parent.prefix + name + "/";
     // Any other directory would need a hold to keep its backing prefix.
     backed =
-        parent == null || (parent.backed && entry.getDirectory().getBackingPrefix().equals(prefix));
+        parent == null
+            ? id == DirectoryIds.ROOT
+            : (parent.backed && entry.getDirectory().getBackingPrefix().equals(prefix));
   }
 
   static RestoredDirectory openRoot(PageSender sender, StagingCopier copier) {
-    return new RestoredDirectory(sender, copier, null, "", Entry.getDefaultInstance());
+    return new RestoredDirectory(sender, copier, null, "", IndexedDirectory.ROOT.entry());
+  }
+
+  /** Returns the root of the retained entries, in the same index. */
+  RestoredDirectory openHistory() {
+    return new RestoredDirectory(sender, copier, null, "", IndexedDirectory.HISTORY.entry());
   }
 
   RestoredDirectory resolveChild(String childName, Entry entry) {

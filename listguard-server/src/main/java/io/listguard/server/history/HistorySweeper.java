@@ -268,7 +268,8 @@ public final class HistorySweeper {
   private boolean isExpired(RemovedItem item, HistoryTable table) {
     long keepSeconds =
         table.getKeepSeconds(NamespacePath.parse(item.getPath()), item.getDirectory());
-    return clock.estimateTime().earliestSecond() > item.getRemovalEpochSecond() + keepSeconds
+    return clock.estimateTime().earliestSecond()
+            > Math.max(item.getRemovalEpochSecond() + keepSeconds, item.getKeptUntilEpochSecond())
         && table.selectLiveGenerations(item.getSnapshotGenerationsList()).isEmpty();
   }
 

@@ -225,15 +225,20 @@ public final class HistoryTable {
 
   /** Replaces the row from which this table was derived, and announces that to every node. */
   public void writeTo(Transaction transaction) {
-    ByteString value = rules.toByteString();
-    if (value.size() > MAX_ROW_BYTES && storedValue != null && value.size() > storedValue.size()) {
+    int byteCount = rules.getSerializedSize();
+    if (byteCount > MAX_ROW_BYTES && storedValue != null && byteCount > storedValue.size()) {
       throw new RequestException(
           ErrorCode.LIMIT_EXCEEDED,
           "The retention rules and snapshots would take over %d bytes; delete a snapshot"
               .formatted(MAX_ROW_BYTES));
     }
     transaction.requireRow(PARTITION, KEY, storedValue);
-    transaction.putRow(PARTITION, KEY, value);
+    overwriteRules(transaction, rules);
+  }
+
+  /** As {@link #writeTo}, whatever the row has. */
+  public static void overwriteRules(Transaction transaction, HistoryRules rules) {
+    transaction.putRow(PARTITION, KEY, rules.toByteString());
     transaction.recordInvalidation(DirectoryIds.HISTORY_RULES);
   }
 

@@ -11,7 +11,9 @@ import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.HistoryRules;
 import io.listguard.protocol.wire.PendingImports;
+import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.protocol.wire.RetainedKey;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
@@ -33,6 +35,7 @@ import io.listguard.server.bucket.rows.RowAddress;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.history.RestoredHistoryWriter;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.KeyBuilder;
@@ -61,7 +64,9 @@ public final class BackupRows {
           Table.RELEASED_OBJECT,
           Table.CLAIM,
           Table.OWNED_OBJECT,
-          Table.RETAINED_TOMBSTONE);
+          Table.RETAINED_TOMBSTONE,
+          Table.HISTORY_RULES,
+          Table.REMOVED_ITEM);
 
   /** The {@code table_index} of the ownership rows. */
   public static final int OWNED_TABLE_INDEX = TABLES.indexOf(Table.OWNED_OBJECT);
@@ -276,7 +281,12 @@ public final class BackupRows {
     } else {
       next.setTableIndex(cursor.getTableIndex() + 1);
     }
-    if (next.getTableIndex() < TABLES.size()) {
+    // The scan before the backup's timestamp needs only the retained tombstones.
+    int tableCount =
+        request.getEarlierScanTimestamp() == 0
+            ? RETAINED_CURSOR.getTableIndex() + 1
+            : TABLES.size();
+    if (next.getTableIndex() < tableCount) {
       page.setNextRequest(request.toBuilder().setCursor(next));
     }
     return page.build();
@@ -292,6 +302,10 @@ public final class BackupRows {
     long timestamp = tombstone.getCreatedTimestamp();
     return timestamp < request.getEarlierScanTimestamp() - MAX_COMMIT_DELAY.toNanos()
         || (timestamp > request.getTimestamp() && !tombstone.getVerified());
+  }
+
+  CompletableFuture<Void> restoreHistory(RowPage page, Consumer<Transaction> precondition) {
+    return new RestoredHistoryWriter(index, clock).writeRows(page, precondition);
   }
 
   /** Writes the rows of {@code keys}, whose retention starts again. */
@@ -362,7 +376,11 @@ public final class BackupRows {
 
   private static void addRow(RowPage.Builder page, StoredRow row) {
     ByteString rowKey = row.address().key();
-    if (Table.FALLBACK_COPY.contains(rowKey)) {
+    if (Table.HISTORY_RULES.contains(rowKey)) {
+      page.setHistoryRules(row.parse(HistoryRules.parser()));
+    } else if (Table.REMOVED_ITEM.contains(rowKey)) {
+      page.addRemovedItems(row.parse(RemovedItem.parser()));
+    } else if (Table.FALLBACK_COPY.contains(rowKey)) {
       if (row.parse(FallbackCopy.parser()).getCutoffEpochSecond() != 0) {
         page.addFallbackCopies(row.value());
       }

@@ -115,6 +115,7 @@ public final class BackupSupport {
             unused ->
                 backupRows.restoreRetained(
                     rows.getPage().getRetainedKeysList(), rows.getFollowsPrunes(), precondition))
+        .thenCompose(unused -> backupRows.restoreHistory(rows.getPage(), precondition))
         .thenCompose(
             unused ->
                 backupRows.retainDeleted(

@@ -24,26 +24,33 @@ record RestoreEraser(Index index, RowFinder rowFinder, Consumer<Transaction> pre
           Table.MARKER,
           Table.RELEASED_OBJECT,
           Table.SLOT_TASK,
-          Table.RETAINED_TOMBSTONE);
+          Table.RETAINED_TOMBSTONE,
+          Table.REMOVED_ITEM);
 
   /** Returns false if nothing was left. */
   CompletableFuture<Boolean> erasePage() {
     CompletableFuture<Boolean> result =
-        eraseRootSlots(/* tombstones= */ false)
+        eraseRootSlots(DirectoryIds.ROOT, /* tombstones= */ false)
             .thenCompose(
-                erased -> erased ? completedFuture(true) : eraseRootSlots(/* tombstones= */ true));
+                erased ->
+                    erased
+                        ? completedFuture(true)
+                        : eraseRootSlots(DirectoryIds.ROOT, /* tombstones= */ true))
+            .thenCompose(
+                erased ->
+                    erased
+                        ? completedFuture(true)
+                        : eraseRootSlots(DirectoryIds.HISTORY, /* tombstones= */ false));
     for (Table table : TABLES) {
       result = result.thenCompose(erased -> erased ? completedFuture(true) : eraseRows(table));
     }
     return result;
   }
 
-  private CompletableFuture<Boolean> eraseRootSlots(boolean tombstones) {
+  private CompletableFuture<Boolean> eraseRootSlots(long rootId, boolean tombstones) {
     return index
         .takeTimestamp()
-        .thenCompose(
-            now ->
-                index.getDirectories().scanPage(DirectoryIds.ROOT, tombstones, "", PAGE_SIZE, now))
+        .thenCompose(now -> index.getDirectories().scanPage(rootId, tombstones, "", PAGE_SIZE, now))
         .thenCompose(
             read -> {
               if (read.slots().isEmpty()) {
@@ -51,9 +58,7 @@ record RestoreEraser(Index index, RowFinder rowFinder, Consumer<Transaction> pre
               }
               Transaction transaction = beginTransaction();
               read.slots()
-                  .forEach(
-                      named ->
-                          transaction.clearSlot(new SlotKey(DirectoryIds.ROOT, named.getName())));
+                  .forEach(named -> transaction.clearSlot(new SlotKey(rootId, named.getName())));
               return transaction.commit().thenApply(unused -> true);
             });
   }
