@@ -225,7 +225,7 @@ public final class SlotOracle {
   /** The sweep of abandoned uploads looks for a key without an ownership row only in its slot. */
   private static void checkOwnership(long directoryId, String name, FileEntry file) {
     String key = file.getObjectKey();
-    if (key.startsWith(NamespacePath.RESERVED_NAME + "/")
+    if (key.startsWith(NamespacePath.RESERVED_NAME + "/staging/")
         && StagingKeySuffix.isSlotOwned(key)
         && !file.getHasOwnershipRow()) {
       checkState(

@@ -144,6 +144,18 @@ final class HistoryPlanner {
     return Optional.of(destination);
   }
 
+  /**
+   * Returns the latest store date of the objects that a move takes along. A removal of a file takes
+   * no direct write that may be later, and an overwrite does not wait for the store's clock.
+   */
+  static long getCoveredSecond(Position destination, Entry entry, Removal removal) {
+    return entry.hasFile() && destination.parent().getId() == DirectoryIds.HISTORY
+        ? Math.min(
+            removal.getLatestEpochSecond(),
+            Math.max(removal.getEarliestEpochSecond() - 1, StoreView.getObjectSecond(entry)))
+        : removal.getLatestEpochSecond();
+  }
+
   static long getPlacementTimeMillis(Entry entry) {
     return Math.max(entry.getModificationTimeMillis(), entry.getRenameTimeMillis());
   }

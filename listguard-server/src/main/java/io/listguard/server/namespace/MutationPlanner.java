@@ -407,7 +407,12 @@ final class MutationPlanner {
             destination,
             listener.detachEntry(transaction, source.toSlotKey(), entry),
             holders);
-    Entry moved = markRenamed(source, destination, detached, removal.getLatestEpochSecond());
+    Entry moved =
+        markRenamed(
+            source,
+            destination,
+            detached,
+            HistoryPlanner.getCoveredSecond(destination, entry, removal));
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);
     var change = new NamespaceChange.Moved(source, destination, moved, removal);

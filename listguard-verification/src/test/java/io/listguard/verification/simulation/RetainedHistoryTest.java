@@ -331,6 +331,19 @@ class RetainedHistoryTest {
   }
 
   @Test
+  void retainedOverwriteTakesNoLaterDirectWrite() {
+    bucket.putObject("shared/f", "first");
+    world.runFor(LAG.multipliedBy(2));
+    world.await(history.setRetentionAsync("/shared", Duration.ofSeconds(30)));
+    putFile("/shared/f", "second");
+    bucket.putObject("shared/f", "third");
+    world.runFor(KEEP);
+
+    assertThat(listRemovedPaths()).isEmpty();
+    assertThat(bucket.getContents()).containsEntry("shared/f", "third");
+  }
+
+  @Test
   void retainedObjectOutlastsAProducersNextWriteOfItsKey() {
     bucket.putObject("shared/f", "first");
     world.runFor(LAG.multipliedBy(2));
