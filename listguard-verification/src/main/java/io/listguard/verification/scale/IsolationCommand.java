@@ -43,6 +43,11 @@ public final class IsolationCommand extends ScenarioCommand {
   @Option(names = "--warm-up", description = "An unmeasured run of each job (0s, full: 10s).")
   private @Nullable Duration warmUp;
 
+  @Option(
+      names = "--new-clients",
+      description = "Finally, this many clients connect within --duration. Each needs a descriptor.")
+  private @Nullable Integer newClientCount;
+
   @Option(names = "--alone", description = "Also measure each job without the light clients.")
   private boolean alone;
 
@@ -82,6 +87,22 @@ public final class IsolationCommand extends ScenarioCommand {
       LightClients.Latency disturbed = victims.measureLatency(() -> job.run(phaseDuration));
       context.putFigure(name + "_busy_after_replies_seconds", awaitIdleStore(context));
       job.putFigures(name);
+      allMet &= reportLatencies(context, name, quiet, disturbed);
+    }
+    if (newClientCount != null) {
+      context.logProgress("connecting " + newClientCount + " clients");
+      var burst = new ClientBurst(context, newClientCount);
+      LightClients.Latency quiet = victims.measureLatency(() -> sleepUninterruptibly(phaseDuration));
+      LightClients.Latency disturbed = victims.measureLatency(() -> burst.run(phaseDuration));
+      burst.putFigures("new_clients");
+      allMet &= reportLatencies(context, "new_clients", quiet, disturbed);
+    }
+    victims.checkCreatedFiles();
+    context.putFigure("conditions_met", allMet ? 1 : 0);
+  }
+
+  /** Returns whether the light clients met their limits. */
+  private static boolean reportLatencies(ScenarioContext context, String name, LightClients.Latency quiet, LightClients.Latency disturbed) {
       quiet.putFigures(context, name + "_quiet");
       disturbed.putFigures(context, name + "_disturbed");
       boolean met =
@@ -89,10 +110,7 @@ public final class IsolationCommand extends ScenarioCommand {
               && isAcceptable(quiet.listings().getP99Millis(), disturbed.listings().getP99Millis())
               && isAcceptable(quiet.creates().getP99Millis(), disturbed.creates().getP99Millis());
       context.putFigure("condition_" + name + "_met", met ? 1 : 0);
-      allMet &= met;
-    }
-    victims.checkCreatedFiles();
-    context.putFigure("conditions_met", allMet ? 1 : 0);
+      return met;
   }
 
   private static boolean isAcceptable(double quietMillis, double disturbedMillis) {
