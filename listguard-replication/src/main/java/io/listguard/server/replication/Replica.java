@@ -68,7 +68,7 @@ final class Replica implements RpcFactoryAdapter.Sender {
   private final StallDetector stallDetector = new StallDetector();
   private final EntryBacklog unappliedEntries = new EntryBacklog();
   private final Executor appendExecutor;
-  private final AtomicInteger queuedAppendCount = new AtomicInteger();
+  private final AtomicInteger queuedRequestCount = new AtomicInteger();
 
   // A follower can acknowledge an entry, and forget it, before this leader has synced it.
   private final AtomicReference<LogId> lastSentEntry = new AtomicReference<>(new LogId());
@@ -243,11 +243,13 @@ final class Replica implements RpcFactoryAdapter.Sender {
     if (request instanceof AppendEntriesRequest append) {
       return handleAppend(append);
     }
+    // A vote is synced under SOFAJRaft's lock, for which no append may wait on a network thread.
+    queuedRequestCount.incrementAndGet();
     // SOFAJRaft continues an election after its shutdown, and throws when it sends the first vote
     // request.
     return Futures.recover(
         CompletableFuture.completedFuture(request)
-            .thenComposeAsync(node::handleRequest, host.blockingExecutor()),
+            .thenComposeAsync(this::runQueuedRequest, host.blockingExecutor()),
         IllegalStateException.class,
         failure -> {
           throw stopped ? createRefusal() : failure;
@@ -261,22 +263,22 @@ final class Replica implements RpcFactoryAdapter.Sender {
     }
 
     // A new term needs a sync, and a long backlog of unapplied entries fills a bounded queue.
-    if (queuedAppendCount.get() == 0
+    if (queuedRequestCount.get() == 0
         && request.getTerm() == getTerm()
         && request.getPrevLogIndex() - rows.getAppliedIndex() < RaftNode.QUEUE_CAPACITY / 2) {
       return node.handleRequest(request);
     }
-    queuedAppendCount.incrementAndGet();
+    queuedRequestCount.incrementAndGet();
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(
-            queued -> {
-              try {
-                return node.handleRequest(queued);
-              } finally {
-                queuedAppendCount.decrementAndGet();
-              }
-            },
-            appendExecutor);
+        .thenComposeAsync(this::runQueuedRequest, appendExecutor);
+  }
+
+  private CompletableFuture<Message> runQueuedRequest(Message request) {
+    try {
+      return node.handleRequest(request);
+    } finally {
+      queuedRequestCount.decrementAndGet();
+    }
   }
 
   private void admitEntries(AppendEntriesRequest request) {

@@ -61,7 +61,7 @@ public final class Lane implements Caller {
 
     if (request.getShedBefore()
         && queue.shedPolicy.expectsRetries(nowNanos)
-        && !hasSpareCapacity()) {
+        && !hasSpareCapacity(nowNanos)) {
       return false;
     }
     if (queue.getSize() > 0 || isWindowFull() || !limiter.tryAcquire(job.token, nowNanos)) {
@@ -138,8 +138,11 @@ public final class Lane implements Caller {
     return running >= MIN_WINDOW && running >= getWindow();
   }
 
-  private boolean hasSpareCapacity() {
-    return runningCount.get() < getWindow() / 2 && limiter.isHalfEmpty();
+  private boolean hasSpareCapacity(long nowNanos) {
+    return !queue.shedPolicy.hasJustShed(nowNanos)
+        && table.controller.getQueuedCount() == 0
+        && runningCount.get() < getWindow() / 2
+        && limiter.isHalfEmpty();
   }
 
   private int getWindow() {

@@ -19,6 +19,9 @@ final class LaneQueue {
   /** The lane's position in the fair order: the virtual time at which its next request starts. */
   long startTag;
 
+  /** The first request's deadline when the lane became ready. */
+  long deadlineNanos;
+
   /** Whether the lane is in its limiter's queue of lanes. */
   boolean ready;
 
@@ -53,6 +56,15 @@ final class LaneQueue {
     shedPolicy.recordStart();
     size = requests.size() - 1;
     return requests.remove();
+  }
+
+  /** A hedge's short timeout gives it no priority. */
+  long getFirstDeadlineNanos() {
+    QueuedRequest first = requests.element();
+    return first.arrivalNanos()
+        + (first.request().getHedge()
+            ? RequestTimeouts.MAX_QUEUE_TIMEOUT.toNanos()
+            : first.timeoutNanos());
   }
 
   long getDelayNanos(long nowNanos) {

@@ -26,9 +26,14 @@ final class RequestLimiter {
   // Guarded by this.
   private final Set<Lane> backloggedLanes = new LinkedHashSet<>();
 
-  /** The backlogged lanes that wait for this limiter, and not for their window or token. */
+  /**
+   * The backlogged lanes that wait for this limiter, and not for their window or token. All light
+   * jobs have the same tag, so among them the oldest request, or a retry, goes first.
+   */
   private final Queue<Lane> readyLanes =
-      new PriorityQueue<>(Comparator.comparingLong(lane -> lane.queue.startTag));
+      new PriorityQueue<>(
+          Comparator.<Lane>comparingLong(lane -> lane.queue.startTag)
+              .thenComparingLong(lane -> lane.queue.deadlineNanos));
 
   private long virtualTime;
   private int extraCount;
@@ -115,6 +120,7 @@ final class RequestLimiter {
     if (!queue.ready && queue.getSize() > 0 && !lane.isWindowFull()) {
       queue.ready = true;
       queue.startTag = Math.max(queue.startTag, virtualTime);
+      queue.deadlineNanos = queue.getFirstDeadlineNanos();
       readyLanes.add(lane);
     }
   }

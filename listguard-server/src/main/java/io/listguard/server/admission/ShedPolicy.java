@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Decides when one queue sheds. A burst waits until its timeouts, which costs no CPU. A queue that
  * keeps losing requests that way has more than it can ever serve, so it refuses them after a short
- * wait, with a retry time. Its owner's lock guards all but {@link #expectsRetries}.
+ * wait, with a retry time. Its owner's lock guards all but {@link #expectsRetries} and {@link
+ * #hasJustShed}.
  */
 final class ShedPolicy {
   /** Clients wait once to twice this long, so with the default timeout they retry only once. */
@@ -87,6 +88,11 @@ final class ShedPolicy {
    */
   boolean expectsRetries(long nowNanos) {
     return hasShed && nowNanos - lastShedNanos < RETRY_PERIOD_NANOS;
+  }
+
+  /** Returns whether a retry could cause the shedding of a first attempt. */
+  boolean hasJustShed(long nowNanos) {
+    return hasShed && nowNanos - lastShedNanos <= OVERLOAD_END_NANOS;
   }
 
   private void endOverloadIfQuiet(long nowNanos) {

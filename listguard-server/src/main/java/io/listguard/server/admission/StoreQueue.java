@@ -78,7 +78,7 @@ final class StoreQueue {
     if (ticket.first
         && ticket.caller.request.getShedBefore()
         && shedPolicy.expectsRetries(nowNanos)
-        && freeCount < running.size()) {
+        && (shedPolicy.hasJustShed(nowNanos) || freeCount < running.size())) {
       refuseTicket(ticket, ShedPolicy.RETRY_AFTER_MILLIS);
     } else if (freeCount > 0 && waiting.isEmpty()) {
       markRunning(ticket, nowNanos);

@@ -258,6 +258,27 @@ class FairShareTest {
   }
 
   @Test
+  void oldestOfThousandsOfLightJobsGoesFirstAndARetryBeforeIt() {
+    List<Client> clients =
+        IntStream.range(0, 9000).mapToObj(i -> new Client("team").useListings(1_000_000)).toList();
+    for (int i = 0; i < clients.size(); i++) {
+      Client client = clients.get(i);
+      scheduler.schedule(Duration.ofNanos(i * 700_000L), () -> client.startCall(() -> {}));
+    }
+    runSeconds(6);
+    var retry = new Client("team").useListings(1_000_000);
+    retry.request = retry.request.toBuilder().setQueueTimeoutMillis(1000).build();
+    retry.startCall(() -> {});
+    runSeconds(5);
+
+    assertThat(clients)
+        .flatMap(client -> client.latencyMillis)
+        .hasSize(9000)
+        .allMatch(millis -> millis < 3500);
+    assertThat(retry.latencyMillis).hasSize(1);
+  }
+
+  @Test
   void burstThatFitsItsTimeoutIsNotShed() {
     var light = new Client("team");
     var burst = new Client("team");

@@ -45,7 +45,8 @@ public final class IsolationCommand extends ScenarioCommand {
 
   @Option(
       names = "--new-clients",
-      description = "Finally, this many clients connect within --duration. Each needs a descriptor.")
+      description =
+          "Finally, this many clients connect within --duration. Each needs a descriptor.")
   private @Nullable Integer newClientCount;
 
   @Option(names = "--alone", description = "Also measure each job without the light clients.")
@@ -92,7 +93,8 @@ public final class IsolationCommand extends ScenarioCommand {
     if (newClientCount != null) {
       context.logProgress("connecting " + newClientCount + " clients");
       var burst = new ClientBurst(context, newClientCount);
-      LightClients.Latency quiet = victims.measureLatency(() -> sleepUninterruptibly(phaseDuration));
+      LightClients.Latency quiet =
+          victims.measureLatency(() -> sleepUninterruptibly(phaseDuration));
       LightClients.Latency disturbed = victims.measureLatency(() -> burst.run(phaseDuration));
       burst.putFigures("new_clients");
       allMet &= reportLatencies(context, "new_clients", quiet, disturbed);
@@ -102,15 +104,19 @@ public final class IsolationCommand extends ScenarioCommand {
   }
 
   /** Returns whether the light clients met their limits. */
-  private static boolean reportLatencies(ScenarioContext context, String name, LightClients.Latency quiet, LightClients.Latency disturbed) {
-      quiet.putFigures(context, name + "_quiet");
-      disturbed.putFigures(context, name + "_disturbed");
-      boolean met =
-          disturbed.failureCount() == 0
-              && isAcceptable(quiet.listings().getP99Millis(), disturbed.listings().getP99Millis())
-              && isAcceptable(quiet.creates().getP99Millis(), disturbed.creates().getP99Millis());
-      context.putFigure("condition_" + name + "_met", met ? 1 : 0);
-      return met;
+  private static boolean reportLatencies(
+      ScenarioContext context,
+      String name,
+      LightClients.Latency quiet,
+      LightClients.Latency disturbed) {
+    quiet.putFigures(context, name + "_quiet");
+    disturbed.putFigures(context, name + "_disturbed");
+    boolean met =
+        disturbed.failureCount() == 0
+            && isAcceptable(quiet.listings().getP99Millis(), disturbed.listings().getP99Millis())
+            && isAcceptable(quiet.creates().getP99Millis(), disturbed.creates().getP99Millis());
+    context.putFigure("condition_" + name + "_met", met ? 1 : 0);
+    return met;
   }
 
   private static boolean isAcceptable(double quietMillis, double disturbedMillis) {
