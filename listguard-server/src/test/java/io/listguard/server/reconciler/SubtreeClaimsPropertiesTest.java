@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random changes and restarts while the directories of jobs share their claims and releases. */
 class SubtreeClaimsPropertiesTest {
-  private static final int SEED_COUNT = Integer.getInteger("listguard.subtree.seeds", 6);
+  private static final int SEED_COUNT = 8;
   private static final int STEP_COUNT = 30;
   private static final List<String> NAMES = List.of("a", "a-", "b");
 

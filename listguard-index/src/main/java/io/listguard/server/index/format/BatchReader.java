@@ -57,7 +57,15 @@ public final class BatchReader {
   private static boolean isInSameRun(ByteString firstKey, ByteString key) {
     return PackedKeys.isPacked(firstKey)
         ? KEY_ORDER.compare(key, PackedKeys.getGroupEnd(firstKey)) < 0
-        : key.byteAt(0) == firstKey.byteAt(0) && !PackedKeys.isPacked(key);
+        : key.startsWith(firstKey.substring(0, getRunPrefixLength(firstKey)))
+            && !PackedKeys.isPacked(key);
+  }
+
+  /** Between the tasks of two directories lie many delete markers, which a scan would pass. */
+  private static int getRunPrefixLength(ByteString key) {
+    int numberCount =
+        Table.SLOT_TASK.contains(key) ? 2 : Table.MOVED_DIRECTORY.contains(key) ? 1 : 0;
+    return Math.min(key.size(), 1 + numberCount * Long.BYTES);
   }
 
   private void readTable(RowReader rows) {

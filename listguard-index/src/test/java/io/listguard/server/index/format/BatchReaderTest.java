@@ -3,13 +3,18 @@ package io.listguard.server.index.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
+import io.listguard.server.storage.RowReader;
 import io.listguard.server.testing.MemoryRows;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class BatchReaderTest {
@@ -25,6 +30,34 @@ class BatchReaderTest {
         .newKey()
         .add("é".repeat(random.nextInt(2)) + random.nextInt(keyRange))
         .build();
+  }
+
+  @Test
+  void scansTheTasksOfOneDirectoryButNotAcrossDirectories() {
+    List<ByteString> scanStartKeys = new ArrayList<>();
+    var rows =
+        new RowReader() {
+          @Override
+          public @Nullable ByteString get(ByteString key) {
+            return null;
+          }
+
+          @Override
+          public void scan(ByteString startKey, ByteString endKey, Predicate<Row> visitor) {
+            scanStartKeys.add(startKey);
+          }
+        };
+    List<ByteString> keys = new ArrayList<>();
+    for (int number = 1; number <= 20; number++) {
+      keys.add(Table.MOVED_DIRECTORY.newKey().add(number).build());
+      keys.add(Table.SLOT_TASK.newKey().add(0).add(number).build());
+      keys.add(Table.SLOT_TASK.newKey().add(0).add(100).add("file-" + number).build());
+    }
+
+    assertThat(BatchReader.readAll(rows, keys)).isEmpty();
+
+    assertThat(scanStartKeys)
+        .containsExactly(Table.SLOT_TASK.newKey().add(0).add(100).add("file-1").build());
   }
 
   @Test
