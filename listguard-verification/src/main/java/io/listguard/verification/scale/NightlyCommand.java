@@ -1,5 +1,6 @@
 package io.listguard.verification.scale;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
@@ -34,6 +35,9 @@ public class NightlyCommand extends ScenarioCommand {
   private static final double STORE_THREADS_PER_LOAD = 2.5;
 
   private static final double CLIENT_THREADS_PER_LOAD = 4;
+
+  /** Each further thread takes this many listings a second above the profile's own rate. */
+  private static final double LISTINGS_PER_CLIENT_THREAD = 3500;
 
   private static final double MIN_LOAD_FACTOR = 0.001;
   private static final double MAX_LOAD_FACTOR = 50;
@@ -160,9 +164,12 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Override
   int getClientThreadCount() {
+    int furtherListingRate =
+        Math.max(0, Collections.max(getListingRates()) - getProfile().callsPerSecond);
+    double threadsPerLoad = CLIENT_THREADS_PER_LOAD + furtherListingRate / LISTINGS_PER_CLIENT_THREAD;
     return Math.max(
         super.getClientThreadCount(),
-        (int) (CLIENT_THREADS_PER_LOAD * getPeakLoadFactor() / generator.count));
+        (int) (threadsPerLoad * getPeakLoadFactor() / generator.count));
   }
 
   private double getPeakLoadFactor() {
