@@ -6,6 +6,8 @@ import io.listguard.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After each pair of {@link ConcurrentSparkJobs}, the table shows the successful jobs in order. */
 class ConcurrentSparkJobsIT {
@@ -60,11 +62,12 @@ class ConcurrentSparkJobsIT {
     checkOutcomes(SparkPrograms.getSpark4Output("ConcurrentSparkJobs"));
   }
 
-  /** That version drops the table of a {@code saveAsTable} overwrite in a class of its own. */
-  @Test
+  /** Versions differ in the class that drops the table of a {@code saveAsTable} overwrite. */
+  @ParameterizedTest
+  @ValueSource(strings = {"4.0.5", "4.1.2", "4.2.1"})
   @Tag("spark")
-  void jobsAreSerializableOnSpark41() throws Exception {
-    checkOutcomes(SparkPrograms.getSpark41Output("ConcurrentSparkJobs"));
+  void jobsAreSerializableOnEarlierSpark4(String version) throws Exception {
+    checkOutcomes(SparkPrograms.getSpark4Output(version, "ConcurrentSparkJobs"));
   }
 
   private static List<String> getSpark3Outcomes() throws Exception {

@@ -22,11 +22,11 @@ final class SparkPrograms {
   }
 
   static List<String> getSpark4Output(String program) throws Exception {
-    return getOutput(List.of("spark-sql_2.13"), new Run("4.3.0", program));
+    return getSpark4Output("4.3.0", program);
   }
 
-  static List<String> getSpark41Output(String program) throws Exception {
-    return getOutput(List.of("spark-sql_2.13"), new Run("4.1.2", program));
+  static List<String> getSpark4Output(String version, String program) throws Exception {
+    return getOutput(List.of("spark-sql_2.13"), new Run(version, program));
   }
 
   private static synchronized List<String> getOutput(List<String> artifacts, Run run)

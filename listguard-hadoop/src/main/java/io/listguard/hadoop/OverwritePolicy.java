@@ -27,14 +27,18 @@ public final class OverwritePolicy {
             .formatted(target, reason, DELETE_FIRST_KEY));
   }
 
-  /** Throws if a commit protocol of Spark is about to delete files before its job starts. */
+  /** Throws if Spark is about to delete files before the job that replaces them starts. */
   static void checkRecursiveDelete(ListGuardFileSystem fileSystem, String path) throws IOException {
+    boolean isDrop = QueryEngine.INSTANCE.isDroppingOverwrittenTable();
     if (QueryEngine.INSTANCE.isPresent()
-        && CallStack.hasCaller("org.apache.spark.internal.io.FileCommitProtocol")
+        && (isDrop || CallStack.hasCaller("org.apache.spark.internal.io.FileCommitProtocol"))
         && !isDeletingFirst(fileSystem.getConf())
         && DirectorySnapshot.listFiles(fileSystem.getClient(), path).findAny().isPresent()) {
       throw createRefusal(
-          path, "the protocol in spark.sql.sources.commitProtocolClass deletes them first");
+          path,
+          isDrop
+              ? "saveAsTable drops the table first in this Spark version; use insertInto"
+              : "the protocol in spark.sql.sources.commitProtocolClass deletes them first");
     }
   }
 }

@@ -12,6 +12,11 @@ public interface QueryEngine {
   /** Runs in the thread of a query that may choose its commit protocol next. */
   default void beforeOutputIsQualified() {}
 
+  /** Returns whether this thread drops a table whose replacement has not been written yet. */
+  default boolean isDroppingOverwrittenTable() {
+    return false;
+  }
+
   /** Returns the id of the application that this JVM runs, or an empty one. */
   default String getApplicationId() {
     return "";

@@ -78,6 +78,9 @@ final class DeferredDropCatalog extends ExternalCatalogWithListener {
    * session that has not used its catalog, whose initialization would connect to the metastore.
    */
   static void installIn(SessionState session) {
+    if (!SparkVersion.IS_TESTED) {
+      return;
+    }
     try {
       Field field = SessionCatalog.class.getDeclaredField("externalCatalog");
       field.setAccessible(true);

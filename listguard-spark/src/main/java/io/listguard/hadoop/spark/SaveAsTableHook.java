@@ -22,7 +22,7 @@ public final class SaveAsTableHook implements DataSourceRegister {
   /** The saving session is unknown until it becomes the active one, to resolve the old table. */
   @Override
   public String shortName() {
-    if (listCallers().contains(SAVE_METHOD)) {
+    if (SparkVersion.IS_TESTED && listCallers().contains(SAVE_METHOD)) {
       // A session that another thread creates resets the getter, so this does not rely on it.
       findActiveSession().ifPresent(unused -> SessionDefaults.configureResolvingSession());
       AWAITS_SESSION.set(true);
@@ -56,7 +56,7 @@ public final class SaveAsTableHook implements DataSourceRegister {
   }
 
   /** Returns the methods on this thread's stack, innermost first. */
-  private static List<String> listCallers() {
+  static List<String> listCallers() {
     return StackWalker.getInstance()
         .walk(
             stack ->

@@ -1,6 +1,7 @@
 package io.listguard.hadoop.spark;
 
 import io.listguard.hadoop.common.QueryEngine;
+import java.util.List;
 import org.apache.spark.SparkEnv;
 
 /** Covers a session that did not load this jar's extensions, as in PySpark 3.5. */
@@ -23,6 +24,16 @@ public final class SparkQueryEngine implements QueryEngine {
     if (isPresent() && clientPath.endsWith("/_spark_metadata")) {
       SessionDefaults.configureResolvingSession();
     }
+  }
+
+  @Override
+  public boolean isDroppingOverwrittenTable() {
+    if (!isPresent() || SparkVersion.IS_TESTED) {
+      return false;
+    }
+    List<String> callers = SaveAsTableHook.listCallers();
+    return callers.stream().anyMatch(method -> method.endsWith("Catalog.dropTable"))
+        && callers.stream().anyMatch(method -> method.endsWith("DataFrameWriter.saveAsTable"));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.listguard.verification.scale;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
@@ -13,6 +12,7 @@ import io.listguard.simulator.GeneratedObjects;
 import io.listguard.simulator.SimulatorSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +166,8 @@ public class NightlyCommand extends ScenarioCommand {
   int getClientThreadCount() {
     int furtherListingRate =
         Math.max(0, Collections.max(getListingRates()) - getProfile().callsPerSecond);
-    double threadsPerLoad = CLIENT_THREADS_PER_LOAD + furtherListingRate / LISTINGS_PER_CLIENT_THREAD;
+    double threadsPerLoad =
+        CLIENT_THREADS_PER_LOAD + furtherListingRate / LISTINGS_PER_CLIENT_THREAD;
     return Math.max(
         super.getClientThreadCount(),
         (int) (threadsPerLoad * getPeakLoadFactor() / generator.count));
