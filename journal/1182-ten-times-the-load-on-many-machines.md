@@ -4,3 +4,31 @@
 And which load factor do 12 nodes of 8 cores carry, and what stops them before 10?
 
 **Smallest cluster.** 12 index machines of 8 cores, and 8 store machines and 12 generators of 4. The network limits packets per machine (018), so the store and the generators use many small machines.
+
+## The network alone
+
+`experiments/network-limit` sends 200-byte requests in a closed loop. Each of 12 generators loaded one index machine, all at once. The network was a user-space tunnel.
+
+| requests in flight per machine | round trips/s per machine | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 1 | 325 to 702 | 1.4 to 3.0 | 2 to 8 |
+| 128 | 29,000 to 53,000 | 2.3 to 4.2 | 4 to 12 |
+| 1,024 | **55,000 to 86,000** | 6 to 12 | 33 to 371 |
+
+At N = 10 each of 12 nodes answers about 27,000 client calls and sends 13,000 store requests a second. That leaves this network little room for peer messages.
+
+## First runs, at dd4d679c
+
+`bench nightly --profile production --existing-cluster` with 36 partitions, TLS and a 20 ms store, but **10 s of lag, 4 million files, no imported ones, and 40 s of measurement**. Single runs. No answer was wrong.
+
+| nodes | N | index cores | TCP segments/s per node | result |
+| --- | --- | --- | --- | --- |
+| 12 | 1 | 22.2, beside a failed run's remaining work | 44,000 | First listing of 10 files: p50 14, p99 41 ms on one generator. |
+| 12 | 4 | 32.8 | 66,000 to 89,000 | No dropped call. That p99 was 72 to 99 ms, and a create's 224 to 326. |
+| 12 | 5, on new processes | 65 | | **A call failed** 7 s into the load. The JIT compiler took 1.6 cores of each node, which then shed calls until their timeout. |
+| 12 | 6 | 25 in the preload | | **A call timed out in the preload.** One store machine was saturated, and lost a fifth of its time to its host. |
+| 3 | 1, on new processes | | 97,000 | **A call failed** 8 s into the load, as at N = 5. 591756b7 had only dropped calls there (901). |
+
+- **A node costs about 1.5 cores before any load.** Four times the load added only half. At N = 1 the nodes sent each other 43,000 requests a second: 9,700 shard reads, 7,300 leadership checks, 6,500 row reads, 6,200 operations, 5,900 appends and 4,200 timestamp rounds.
+- **Wrong guess:** that the index's CPU would end the series. At N = 4 the index machines were 45% idle. The segments include acknowledgements and the tunnel's own, and were already near the network's limit.
+- The simulator spreads keys by hash, so its slowest machine limits all of it. N = 10 needs about 20 such machines.
