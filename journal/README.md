@@ -2,6 +2,26 @@
 
 Each entry records one decision or bug, with the options that were tried and their numbers. Entries describe the code of their time; [the manual](../docs/README.md) describes today's.
 
+## Start here
+
+| entry | why it matters |
+| --- | --- |
+| [001](001-main-job-and-target.md) | The job that everything is measured by |
+| [002](002-namespace-and-file-bytes.md) | Why a file's name and its bytes are stored apart |
+| [003](003-ordering.md) | How a listing and a rename are ordered across partitions |
+| [005](005-s3guard.md) | What S3Guard got wrong |
+| [006](006-leaders-decide.md) | Why logs hold plain row writes |
+| [032](032-restart-rule.md) | Why a restarted node may not vote at once |
+| [900](900-where-the-time-goes.md) | The cost of a file against the limit of the hardware |
+| [920](920-slot-blocks.md) | Blocks of names, with the history as their redo log |
+| [950](950-write-feed.md) | How a node validates a listing in one round |
+| [961](961-directory-modes.md) | Shared and exclusive directories |
+| [992](992-overwrites-are-staged-or-refused.md) | Why an overwrite is staged or refused |
+| [1000](1000-few-hot-loops.md) | Why few busy threads are cheaper than many idle ones |
+| [1180](1180-profile-at-full-size.md) | Where the time goes, and how much machines differ |
+
+The rest is grouped by mechanism.
+
 ## Goals and the first design
 
 - [001](001-main-job-and-target.md) Main job and target
