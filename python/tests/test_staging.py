@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import dask.dataframe
 import pandas
 import polars
+import pyarrow.fs
 import pytest
 
 from listguard import stage_append, stage_overwrite
@@ -158,3 +159,29 @@ def test_failed_overwrite_changes_nothing(
         if raises:
             raise ZeroDivisionError
     assert read_tree() == {"events/old": "old"}
+
+
+def test_job_whose_directory_was_removed_publishes_nothing(file_system, root, read_tree):
+    file_system.pipe({f"{root}/events/day=1/old": b"old", f"{root}/new/day=1/other": b"other"})
+    with (
+        pytest.raises(FileNotFoundError, match="during the job"),
+        stage_overwrite(f"{root}/events/day=1") as output,
+    ):
+        file_system.pipe(f"{output.path}/first", b"new")
+        file_system.replace(f"{root}/new", f"{root}/events")
+        file_system.pipe(f"{output.path}/second", b"new")
+    assert read_tree() == {"events/day=1/other": "other"}
+
+
+def test_directory_markers_are_no_output(file_system, root):
+    arrow = pyarrow.fs.S3FileSystem(
+        endpoint_override=os.environ["LISTGUARD_GATEWAY_ENDPOINT"],
+        access_key=os.environ["AWS_ACCESS_KEY_ID"],
+        secret_key=os.environ["AWS_SECRET_ACCESS_KEY"],
+        region=os.environ["AWS_REGION"],
+    )
+    file_system.pipe(f"{root}/events/old", b"old")
+    with pytest.raises(FileNotFoundError), stage_overwrite(f"{root}/events") as output:
+        arrow.create_dir(f"{output.path}/day=1")
+    assert file_system.find(f"{root}/events") == [f"{root}/events/old"]
+    assert not [path for path in file_system.find(root) if "_temporary" in path]

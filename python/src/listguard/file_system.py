@@ -57,8 +57,8 @@ class ListGuardFileSystem(S3FileSystem):
         """Atomically moves a file or a directory.
 
         As in fsspec, a directory `path2` receives `path1`, or its contents if `path1` ends in "/".
-        A file replaces a file. A directory is merged into a directory, or raises FileExistsError if
-        both have a file of one name. Lists, globs and `maxdepth` copy and delete file by file.
+        A file replaces a file. Two directories are combined as by `merge_directory`.
+        Lists, globs and `maxdepth` copy and delete file by file.
         """
         if (
             isinstance(path1, list)

@@ -45,7 +45,7 @@ def stage_overwrite(
     file_system = file_system or ListGuardFileSystem()
     with _stage_output(path, file_system, keep_names, file_system.replace) as output:
         yield output
-        if not file_system.exists(output.path):
+        if not _find_files(file_system, output):
             raise FileNotFoundError(f"No file was written to {output.url}, so {path} is unchanged")
 
 
@@ -77,15 +77,29 @@ def _stage_output(
     job_id = f"{datetime.now(timezone.utc):%Y%m%dT%H%M%S}-{secrets.token_hex(6)}"
     # The index lists `_0` as empty under a name of this form, which JobDirectories.java defines.
     name_hash = int.from_bytes(hashlib.sha256(name.encode()).digest()[:8], "little")
-    output = StagedOutput(f"{parent}/_temporary-{job_id}-{name_hash:016x}/_0/output")
+    job_directory = f"{parent}/_temporary-{job_id}-{name_hash:016x}"
+    output = StagedOutput(f"{job_directory}/_0/output")
+    # A put creates missing parents, so only this file shows that the directory was never removed.
+    start_marker = f"{job_directory}/_0/started"
     try:
+        file_system.pipe_file(start_marker, b"")
         yield output
-        if files := file_system.find(output.path):
+        files = _find_files(file_system, output)
+        if not file_system.exists(start_marker):
+            raise FileNotFoundError(
+                f"{job_directory} was deleted or renamed during the job, so {path} is unchanged"
+            )
+        if files:
             if not keep_names:
                 _prefix_names(file_system, output, files, f"{job_id}-")
             publish_directory(output.path, destination)
     finally:
-        _delete_output(file_system, output)
+        _delete_job(file_system, job_directory)
+
+
+def _find_files(file_system: ListGuardFileSystem, output: StagedOutput) -> list[str]:
+    """Omits directory markers."""
+    return [file for file in file_system.find(output.path) if not file.endswith("/")]
 
 
 def _prefix_names(
@@ -99,17 +113,22 @@ def _prefix_names(
 
     def prefix_name(file: str) -> None:
         directory, name = posixpath.split(file)
-        if name and not name.startswith(("_", ".")):
+        if not name.startswith(("_", ".")):
             file_system.replace(file, f"{directory}/{prefix}{name}")
 
     with ThreadPoolExecutor(_RENAME_THREAD_COUNT) as pool:
         list(pool.map(prefix_name, files))
 
 
-def _delete_output(file_system: ListGuardFileSystem, output: StagedOutput) -> None:
+def _delete_job(file_system: ListGuardFileSystem, job_directory: str) -> None:
     """Never raises OSError, which would hide the block's exception or a successful commit."""
+    bucket, job_key, _ = file_system.split_path(job_directory)
     try:
-        if file_system.exists(output.path):
-            file_system.rm(output.path, recursive=True)
+        if file_system.exists(f"{job_directory}/_0/output"):
+            file_system.rm(f"{job_directory}/_0/output", recursive=True)
+        # Some libraries, such as pyarrow, put a marker for each directory.
+        names = ("_0/output/", "_0/started", "_0/", "")
+        objects = [{"Key": f"{job_key}/{name}"} for name in names]
+        file_system.call_s3("delete_objects", Bucket=bucket, Delete={"Objects": objects})
     except OSError as error:
-        _LOGGER.warning("Cannot delete the staged files under %s: %s", output.url, error)
+        _LOGGER.warning("Cannot delete %s: %s", job_directory, error)

@@ -29,6 +29,10 @@ final class MoveCommand extends ClientCommand {
 
   @Override
   void run(ListGuardClient client, Output output) throws IOException {
+    if (replace && destination.endsWith("/")) {
+      throw new IllegalArgumentException(
+          "--replace deletes DESTINATION itself, so it must end in the name to replace, not in '/'");
+    }
     if (destination.endsWith("/") && !client.lookup(source).isDirectory()) {
       throw new IllegalArgumentException(
           "SOURCE is a file, so DESTINATION must end in its new name, not in '/'");

@@ -173,6 +173,7 @@ AWS_SECRET_ACCESS_KEY=wrong listguard cluster start --directory refused --store-
             + " listguard mv /replace/new /replace/t",
         1,
         "/replace/t");
+    assertFailure("listguard mv --replace /replace/new /replace/t/", 2, "name to replace");
     assertThat(
             readOutput("listguard mv --replace /replace/new /replace/t; listguard ls -R /replace"))
         .isEqualTo("/replace/t/\n/replace/t/b\n");
