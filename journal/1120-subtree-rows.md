@@ -63,6 +63,13 @@ On four cores that 150 tasks a second overload, one run each completed 75 before
 The simulation has 21 paths, and formed no subtree row in a sample of 30 seeds. `SubtreeClaimsPropertiesTest` changes jobs and restarts nodes during their claims; 400 of its seeds passed.
 Each of the three new rules in `experiments/rule-removal/directories.txt` fails its named test when it is removed.
 
+## Deletes of single files
+
+A batch's releases in four or more sibling directories also share a subtree row. With `DELETE_EACH_FILE=1 JOB_COUNT=6`, the end of A went from 62.6 to 54.7 rows and from 2.0 to 1.4 LISTs. A recursive delete takes 8.5 rows.
+The deletes of smaller batches stay with their directory, which then has two claim rows, so ownership rows, retained tombstones and prune tasks rose by 2.4 rows. The counts of the nightly mix are unchanged. This was not timed.
+
 ## Next
 
-Files that are deleted one by one still cost a release row each, and a claim row and two LISTs for each directory: 62 rows for the end of A instead of 8.5. Their releases are scanned by the partition of their parent prefix, so siblings never meet. They need an owner that follows the grandparent.
+- The releases of small directories need an owner that always follows the grandparent, and their prunes one LIST.
+- A directory in a young temporary one needs no shard task, if that ancestor's task walks it: 4 of a task's 63 rows.
+- A marker row and a parent link for each directory are 17 more.

@@ -132,7 +132,7 @@ public final class ReconcilerListener implements NamespaceListener {
 
   @Override
   public List<Row> mergeReleases(List<Row> releases) {
-    return ReleaseRows.mergeSiblings(releases);
+    return ReleaseRows.mergeSiblings(recorder.rowKeys(), releases);
   }
 
   @Override

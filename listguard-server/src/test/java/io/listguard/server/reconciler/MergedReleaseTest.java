@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Concurrent deletes of single files, whose releases share the rows of their batch. */
 class MergedReleaseTest {
   private static final int FILE_COUNT = 240;
+  private static final int DIRECTORY_COUNT = 60;
 
   @ParameterizedTest
   @CsvSource({"1, 8, true", "2, 1000, true", "3, 8, false", "4, 1000, false"})
@@ -56,6 +58,33 @@ class MergedReleaseTest {
 
     assertThat(fixture.cluster.countRows(Table.RELEASED_OBJECT) - earlierRowCount)
         .isBetween(1, targets.size() / 4);
+    fixture.assertConvergesTo(expectedContents);
+  }
+
+  @Test
+  void deletesInManySiblingDirectoriesShareTheirRows() {
+    var fixture = new ReconcilerFixture(1, 1000, Map.of(), bucket -> {});
+    fixture.createDirectory("/t");
+    Map<String, String> expectedContents = new TreeMap<>();
+    List<Target> targets = new ArrayList<>();
+    for (int i = 0; i < DIRECTORY_COUNT; i++) {
+      fixture.createDirectory("/t/" + i);
+      fixture.putFile("/t/" + i + "/deleted", "deleted " + i);
+      targets.add(fixture.resolveTarget("/t/" + i + "/deleted"));
+      if (i % 2 == 0) {
+        fixture.putFile("/t/" + i + "/kept", "kept " + i);
+        expectedContents.put("t/" + i + "/kept", "kept " + i);
+      } else {
+        expectedContents.put("t/" + i + "/", "");
+      }
+    }
+    assertThat(fixture.awaitIdle("/")).isEmpty();
+    long timestamp = fixture.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
+
+    fixture.world.await(Futures.mapAll(targets, target -> deleteFile(fixture, target, timestamp)));
+
+    assertThat(fixture.cluster.countRows(Table.RELEASED_OBJECT)).isBetween(1, DIRECTORY_COUNT / 3);
+    assertThat(fixture.getBacklog("/t/" + (DIRECTORY_COUNT - 1)).getConverged()).isFalse();
     fixture.assertConvergesTo(expectedContents);
   }
 

@@ -2,6 +2,7 @@ package io.listguard.server.bucket.rows;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.ReleasedVersions;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The encoding of releases. Objects that are released together share the row of the first ({@link
@@ -20,6 +22,9 @@ import java.util.Map;
 public final class ReleaseRows {
   /** The frame of fewer siblings would be about as large as their maps. */
   private static final int MIN_COMPRESSED_SIBLING_COUNT = 2;
+
+  /** Fewer directories are probably large, so that a flat LIST would mostly show other objects. */
+  private static final int MIN_MERGED_DIRECTORY_COUNT = 4;
 
   /** {@code versions} is the default instance for a staging key. */
   public record Release(String etag, ReleasedVersions versions) {}
@@ -52,8 +57,11 @@ public final class ReleaseRows {
     return value.setDueTimestamp(dueTimestamp).setEtag(etags.values().iterator().next()).build();
   }
 
-  /** Merges unwritten {@code rows} of one partition into one row for each parent prefix. */
-  public static List<Row> mergeSiblings(List<Row> rows) {
+  /**
+   * Merges unwritten {@code rows} of one partition, each of one object, into one row for each
+   * parent prefix. Many sibling directories share one, and with it their claims and LIST requests.
+   */
+  public static List<Row> mergeSiblings(ReconcilerKeys rowKeys, List<Row> rows) {
     Map<String, List<StoredRow>> rowsByPrefix = new LinkedHashMap<>();
     for (Row row : rows) {
       var release = new StoredRow(new RowAddress(/* partition= */ 0, row.key()), row.value());
@@ -63,9 +71,27 @@ public final class ReleaseRows {
               unused -> new ArrayList<>())
           .add(release);
     }
-    return rowsByPrefix.values().stream()
-        .map(siblings -> new Row(siblings.get(0).address().key(), mergeValues(siblings)))
-        .toList();
+    List<Row> merged = new ArrayList<>();
+    for (List<String> prefixes :
+        Multimaps.asMap(Multimaps.index(rowsByPrefix.keySet(), ReconcilerKeys::getListingPrefix))
+            .values()) {
+      Stream<List<StoredRow>> directories = prefixes.stream().map(rowsByPrefix::get);
+      if (prefixes.size() >= MIN_MERGED_DIRECTORY_COUNT
+          && prefixes.stream().noneMatch(StagingKeys::isStagingKey)) {
+        merged.add(mergeDirectories(rowKeys, directories.flatMap(List::stream).toList()));
+      } else {
+        directories.forEach(
+            siblings ->
+                merged.add(new Row(siblings.get(0).address().key(), mergeValues(siblings))));
+      }
+    }
+    return merged;
+  }
+
+  private static Row mergeDirectories(ReconcilerKeys rowKeys, List<StoredRow> releases) {
+    List<String> keys = releases.stream().map(ReconcilerKeys::getObjectKey).toList();
+    String rowName = SubtreeRows.getRowName(keys.get(0), keys);
+    return new Row(rowKeys.locateRelease(/* partition= */ 0, rowName).key(), mergeValues(releases));
   }
 
   /** The merged row is due when the last of {@code siblings} would have been. */
