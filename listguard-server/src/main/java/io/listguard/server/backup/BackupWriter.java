@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,13 +152,15 @@ public final class BackupWriter {
 
       BackupHeader earlierHeader = beginBackup(connection);
       long earlierTimestamp = earlierHeader.getTimestamp();
-      new BackupWriter(connection, earlierPages, workers, subtrees, ownedKeys)
-          .copyRows(
-              BackupPageRequest.newBuilder()
-                  .setTimestamp(earlierTimestamp)
-                  .setCursor(BackupRows.RETAINED_CURSOR)
-                  .build(),
-              earlierHeader.getPartitionCount());
+      try (var compressed = new ConcurrentGzipStream(earlierPages)) {
+        new BackupWriter(connection, compressed, workers, subtrees, ownedKeys)
+            .copyRows(
+                BackupPageRequest.newBuilder()
+                    .setTimestamp(earlierTimestamp)
+                    .setCursor(BackupRows.RETAINED_CURSOR)
+                    .build(),
+                earlierHeader.getPartitionCount());
+      }
 
       // The imports have no history either.
       var writer = new BackupWriter(connection, output, workers, subtrees, ownedKeys);
@@ -168,7 +171,11 @@ public final class BackupWriter {
           .setFormatVersion(BackupReader.FORMAT_VERSION)
           .build()
           .writeDelimitedTo(output);
-      earlierPages.asByteSource().copyTo(output);
+      try (var input =
+          new GZIPInputStream(
+              earlierPages.asByteSource().openStream(), BackupReader.BUFFER_BYTES)) {
+        input.transferTo(output);
+      }
       writer.writePages(header, earlierTimestamp);
       writer.writeImportedObjects();
       return writer.entryCount.get();

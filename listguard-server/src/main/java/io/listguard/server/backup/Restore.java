@@ -250,11 +250,7 @@ public final class Restore {
           keys.forEach(bucket::addOwnedKey);
           page.getRows().getOwnedSecondsByKeyMap().forEach(bucket::addOwnedSecond);
           if (!keys.isEmpty()) {
-            tasks.startTask(
-                () -> {
-                  sendRows(page.getRows(), /* followsPrunes= */ false);
-                  return List.of();
-                });
+            startRowTask(page.getRows());
           }
           if (page.getRows().hasOwnedKeySegment()) {
             segmentTasks.startTask(
@@ -274,11 +270,18 @@ public final class Restore {
         page -> {
           bucket.addRows(page);
           history.addRows(page.getRows());
-          if (page.getRows().getRetainedKeysCount() > 0) {
-            retainedObjects.addTombstones(page.getRows().getRetainedKeysList());
-            sendRows(page.getRows(), /* followsPrunes= */ false);
+          List<RetainedKey> keys = page.getRows().getRetainedKeysList();
+          if (keys.isEmpty()) {
+            return;
           }
+          // The backup's second scan can repeat a row, whose later value must be written last.
+          if (retainedObjects.addTombstones(keys)
+              || keys.stream().anyMatch(RetainedKey::getPrefix)) {
+            tasks.awaitTasks();
+          }
+          startRowTask(page.getRows());
         });
+    tasks.awaitTasks();
     connection.advancePhase();
     BackupReader.readFile(
         file,
@@ -294,6 +297,14 @@ public final class Restore {
           }
         });
     connection.advancePhase();
+  }
+
+  private void startRowTask(RowPage page) throws IOException {
+    tasks.startTask(
+        () -> {
+          sendRows(page, /* followsPrunes= */ false);
+          return List.of();
+        });
   }
 
   private void sendRows(RowPage page, boolean followsPrunes) throws IOException {

@@ -35,17 +35,23 @@ final class RetainedObjects implements Closeable {
 
   RetainedObjects() throws IOException {}
 
-  /** Skips the tombstones of prefixes. One thread calls it at a time. */
-  void addTombstones(List<RetainedKey> tombstones) {
+  /**
+   * Skips the tombstones of prefixes. Returns whether any key has had one before. One thread calls
+   * it at a time.
+   */
+  boolean addTombstones(List<RetainedKey> tombstones) {
     Map<String, RowPage.Builder> pagesByKey = new HashMap<>();
     for (RetainedKey tombstone : Iterables.filter(tombstones, key -> !key.getPrefix())) {
       pagesByKey
           .computeIfAbsent(tombstone.getKey(), key -> readPage(key).toBuilder())
           .addRetainedKeys(tombstone.toBuilder().clearKey());
     }
+    boolean hasRepeatedKey =
+        pagesByKey.values().stream().anyMatch(page -> page.getRetainedKeysCount() > 1);
     var batch = new RowBatch();
     pagesByKey.forEach((key, page) -> batch.put(encodeKey(key), page.build().toByteString()));
     rows.apply(rows.getAppliedIndex() + 1, RowBatchCodec.encode(batch));
+    return hasRepeatedKey;
   }
 
   /** Returns the tombstones of {@code objectKey}, without their keys. */

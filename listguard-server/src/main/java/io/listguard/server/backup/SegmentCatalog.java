@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCatalog {
   private final Map<Long, BackupSegment> subtreesByFirstId = new ConcurrentHashMap<>();
   private final Map<RowCursor, BackupSegment> ownedKeysByStart = new ConcurrentHashMap<>();
+  private final Map<Long, Long> entryCountsByParentId = new ConcurrentHashMap<>();
 
   void addPage(BackupPage page) {
     SegmentStore.findSegment(page)
@@ -19,6 +20,8 @@ final class SegmentCatalog {
             segment -> {
               if (segment.hasSubtrees()) {
                 subtreesByFirstId.put(segment.getSubtrees().getTopDirectoryIds(0), segment);
+                entryCountsByParentId.merge(
+                    page.getDirectoryId(), segment.getSubtrees().getEntryCount(), Long::sum);
               } else {
                 ownedKeysByStart.put(segment.getStartCursor(), segment);
               }
@@ -27,6 +30,11 @@ final class SegmentCatalog {
 
   @Nullable BackupSegment findSubtrees(long firstDirectoryId) {
     return subtreesByFirstId.get(firstDirectoryId);
+  }
+
+  /** Returns the entries in the segments of a directory's own subtrees. */
+  long countEntriesBelow(long directoryId) {
+    return entryCountsByParentId.getOrDefault(directoryId, 0L);
   }
 
   @Nullable BackupSegment findOwnedKeys(RowCursor start) {

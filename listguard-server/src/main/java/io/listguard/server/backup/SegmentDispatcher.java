@@ -54,11 +54,19 @@ record SegmentDispatcher(
   /** Each of {@code subdirectories} ends in one segment, or is passed to the refusal handler. */
   List<TaskRunner.Task> createSubtreeTasks(Parent parent, List<BackupSlot> subdirectories) {
     Map<Long, BackupSlot> remaining = new LinkedHashMap<>();
-    subdirectories.forEach(slot -> remaining.put(SubtreeSegmentWriter.getDirectoryId(slot), slot));
+    List<TaskRunner.Task> tasks = new ArrayList<>();
+    for (BackupSlot slot : subdirectories) {
+      long id = SubtreeSegmentWriter.getDirectoryId(slot);
+      // A worker would read all the directories below it, only to find it too large again.
+      if (catalog.countEntriesBelow(id) > options.getMaxEntryCount()) {
+        tasks.add(parent.refusalHandler().apply(slot));
+      } else {
+        remaining.put(id, slot);
+      }
+    }
     List<BackupSegment> bases =
         remaining.keySet().stream().map(catalog::findSubtrees).filter(Objects::nonNull).toList();
     boolean mergesSmall = bases.stream().filter(this::isSmall).count() > MAX_SMALL_SEGMENT_COUNT;
-    List<TaskRunner.Task> tasks = new ArrayList<>();
     for (BackupSegment base : bases) {
       List<Long> topIds = base.getSubtrees().getTopDirectoryIdsList();
       if (!(mergesSmall && isSmall(base)) && remaining.keySet().containsAll(topIds)) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Brings the segments of subtrees up to date before a backup takes its timestamp. It reads the
@@ -19,7 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * segments and writes the few that have changed again.
  */
 final class SegmentPrefill {
+  private static final int SEGMENTS_PER_PROGRESS_REPORT = 100;
+
   private final BackupConnection connection;
+  private final AtomicLong segmentCount = new AtomicLong();
   private final SegmentCatalog written = new SegmentCatalog();
   private final SegmentDispatcher dispatcher;
 
@@ -32,7 +36,7 @@ final class SegmentPrefill {
       SegmentOptions options,
       SegmentCatalog base) {
     this.connection = connection;
-    dispatcher = new SegmentDispatcher(workers, options, base, written::addPage);
+    dispatcher = new SegmentDispatcher(workers, options, base, this::addSegment);
   }
 
   /** Returns segments of which the store shows, or will show, every object. */
@@ -44,6 +48,14 @@ final class SegmentPrefill {
     tasks.startTask(() -> prefill.readDirectory(DirectoryIds.ROOT, ""));
     tasks.awaitTasks();
     return prefill.written;
+  }
+
+  private void addSegment(BackupPage page) {
+    written.addPage(page);
+    long count = segmentCount.incrementAndGet();
+    if (count % SEGMENTS_PER_PROGRESS_REPORT == 0) {
+      connection.reportProgress("Brought " + count + " segments up to date");
+    }
   }
 
   private List<TaskRunner.Task> readDirectory(long directoryId, String prefix) throws IOException {

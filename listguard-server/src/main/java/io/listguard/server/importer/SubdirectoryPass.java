@@ -16,9 +16,11 @@ import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
+import io.listguard.server.namespace.FlatScanner;
 import io.listguard.server.namespace.IndexedDirectory;
 import io.listguard.server.namespace.StoreRecords;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,10 +112,14 @@ final class SubdirectoryPass {
                             || prefixGetter.apply(named).startsWith(task.getPrefix())))
             .toList();
     return (parent == null
-            ? completedFuture(Set.<Long>of())
+            ? completedFuture(Map.<Long, Integer>of())
             : subtrees.importSubtrees(parent, subdirectories))
-        .thenCompose(importedIds -> selectUnfinished(omitDirectories(subdirectories, importedIds)))
-        .thenCompose(unfinished -> addTasks(unfinished, getEntryShare(page)))
+        .thenCompose(
+            keyCounts ->
+                selectUnfinished(omitDirectories(subdirectories, keyCounts.keySet()))
+                    .thenCompose(
+                        unfinished ->
+                            addTasks(unfinished, getTaskShare(page, keyCounts, unfinished.size()))))
         .thenCompose(
             added -> {
               if (!added) {
@@ -211,6 +217,22 @@ final class SubdirectoryPass {
 
   private float getEntryShare(DirectoryRead page) {
     return Importer.getRemainingShare(task) / (float) Math.max(1, page.slotCount());
+  }
+
+  /**
+   * Divides the page's share by keys. A subdirectory that needs a task is usually too large for a
+   * flat scan, so it counts with that limit.
+   */
+  private float getTaskShare(
+      DirectoryRead page, Map<Long, Integer> importedKeyCounts, int taskCount) {
+    long keyCount =
+        page.slots().size()
+            + importedKeyCounts.values().stream().mapToLong(Integer::longValue).sum()
+            + (long) taskCount * (FlatScanner.MAX_KEY_COUNT - 1);
+    return getEntryShare(page)
+        * (float) page.slots().size()
+        * FlatScanner.MAX_KEY_COUNT
+        / (float) Math.max(1, keyCount);
   }
 
   private static long getDirectoryId(NamedSlot named) {

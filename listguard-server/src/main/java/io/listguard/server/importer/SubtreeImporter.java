@@ -116,10 +116,11 @@ public final class SubtreeImporter {
   }
 
   /**
-   * Imports some of {@code subdirectories}, and returns their ids. The others need tasks: they are
-   * large, have changed, or have keys that an import must report.
+   * Imports some of {@code subdirectories}, and returns their key counts by id. The others need
+   * tasks: they are large, have changed, or have keys that an import must report.
    */
-  CompletableFuture<Set<Long>> importSubtrees(Parent parent, List<NamedSlot> subdirectories) {
+  CompletableFuture<Map<Long, Integer>> importSubtrees(
+      Parent parent, List<NamedSlot> subdirectories) {
     return selectCandidates(parent, subdirectories, SubtreeImporter::isUnwritten)
         .thenCompose(this::selectUnreferenced)
         .thenCompose(selected -> new Job(parent).run(selected));
@@ -302,16 +303,16 @@ public final class SubtreeImporter {
   /** The import of one page of subdirectories. */
   private final class Job {
     private final Parent parent;
-    private final Set<Long> importedIds = ConcurrentHashMap.newKeySet();
+    private final Map<Long, Integer> keyCountsById = new ConcurrentHashMap<>();
     private final Map<String, ObjectSummary> legacyMarkers = new HashMap<>();
 
     Job(Parent parent) {
       this.parent = parent;
     }
 
-    CompletableFuture<Set<Long>> run(List<Candidate> candidates) {
+    CompletableFuture<Map<Long, Integer>> run(List<Candidate> candidates) {
       if (candidates.isEmpty()) {
-        return completedFuture(importedIds);
+        return completedFuture(keyCountsById);
       }
       FlatRuns.Runner<Candidate> runner =
           createRunner(
@@ -325,7 +326,7 @@ public final class SubtreeImporter {
       return findLegacyMarkers(candidates)
           .thenCompose(unused -> FlatRuns.scanAll(candidates, runner))
           .thenCompose(unused -> scanner.hiddenObjects().recordSightings())
-          .thenApply(unused -> importedIds);
+          .thenApply(unused -> keyCountsById);
     }
 
     private CompletableFuture<Void> findLegacyMarkers(List<Candidate> candidates) {
@@ -380,7 +381,10 @@ public final class SubtreeImporter {
               })
           .thenAcceptAsync(
               entryCount -> {
-                subtrees.forEach(subtree -> importedIds.add(subtree.candidate().getDirectoryId()));
+                subtrees.forEach(
+                    subtree ->
+                        keyCountsById.put(
+                            subtree.candidate().getDirectoryId(), subtree.tree().getKeyCount()));
                 scanner.monitor().countEvents(ReconcilerMonitor.Event.IMPORTED_ENTRY, entryCount);
               },
               scanner.scheduler());

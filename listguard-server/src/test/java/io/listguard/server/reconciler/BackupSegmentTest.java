@@ -3,6 +3,7 @@ package io.listguard.server.reconciler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.listguard.common.Settings;
 import io.listguard.objectstore.ListRequest;
@@ -339,6 +340,42 @@ class BackupSegmentTest {
     connection.repeatsTasks = true;
 
     checkExactRestore("backup");
+  }
+
+  @Test
+  void aLateTaskRestoresNoFileThatWasDeletedAfterTheRestore() throws IOException {
+    importTables(1);
+    List<ObjectSummary> objects = fixture.bucket.getControl().listTruth("t0/");
+    writeBackup("backup");
+    List<BackupRequest> tasks = new ArrayList<>();
+    connection.beforeRequest =
+        request -> {
+          if (request.getRunTask().hasRestoreSubtrees()) {
+            tasks.add(request);
+          }
+        };
+    checkExactRestore("backup");
+    connection.beforeRequest = request -> {};
+    fixture.deletePath("/t0/d0");
+    settle();
+    fixture.bucket.setStaleObjects(objects);
+
+    assertThatThrownBy(() -> connection.sendRequest(Iterables.getOnlyElement(tasks).toBuilder()))
+        .hasMessageContaining("has left phase");
+    assertThat(fixture.listKeys()).contains("t0/d1/").doesNotContain("t0/d0/");
+  }
+
+  @Test
+  void aLaterBackupReadsNoDirectoryOfAnUnchangedSegment() throws IOException {
+    importTables(2);
+    connection.maxSegmentEntryCount = 8;
+    writeBackup("first");
+    List<BackupPageRequest> workerReads = new ArrayList<>();
+    connection.beforeRequest =
+        request -> workerReads.addAll(request.getReadPages().getRequestsList());
+
+    assertThat(writeBackup("second")).isEmpty();
+    assertThat(workerReads).isEmpty();
   }
 
   /** The delete follows the timestamp, so the segment has the file and the rows its tombstone. */

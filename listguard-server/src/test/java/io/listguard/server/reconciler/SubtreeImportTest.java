@@ -4,6 +4,7 @@ import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.objectstore.ListRequest;
+import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Explanation.IndexState;
@@ -146,6 +147,28 @@ class SubtreeImportTest {
 
     fixture.world.runFor(LAG.plusSeconds(12));
     assertThat(fixture.getBacklog("/t").getRemainingImportShare()).isEqualTo(0.25);
+  }
+
+  @Test
+  void smallPartitionsTakeLittleOfTheShareOfOneThatNeedsATask() {
+    for (int i = 0; i < 9; i++) {
+      contents.put("t/p" + i + "/f", "");
+    }
+    contents.put("t/p9//f", "");
+    startCluster();
+    fixture.bucket.setCallListener(
+        (method, arguments) -> {
+          if (arguments != null
+              && arguments[0] instanceof ListRequest request
+              && request.equals(ListRequest.ofDirectory("t/p9/"))) {
+            throw new ObjectStoreException(
+                ObjectStoreException.Kind.REJECTED, "Refused by the test");
+          }
+        });
+    startImport("/t");
+
+    fixture.world.runFor(LAG.plusSeconds(12));
+    assertThat(fixture.getBacklog("/t").getRemainingImportShare()).isBetween(0.99, 0.999);
   }
 
   @Test

@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -52,9 +51,9 @@ import picocli.CommandLine.Option;
     description =
         "Index a generated bucket, and measure its import, size, backups, node failures and restore.")
 public final class WholeBucketCommand extends ScenarioCommand {
-  private static final Duration IMPORT_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration IMPORT_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration NODE_POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int POLLS_PER_REPORT = 30;
+  private static final int POLLS_PER_REPORT = 10;
 
   /** In the order in which they run. */
   enum Step {
@@ -209,15 +208,15 @@ public final class WholeBucketCommand extends ScenarioCommand {
         });
   }
 
-  /** The Raft log is bounded by a setting, so it does not count as an entry's. */
+  /** The newest rows are only in the Raft log, so the two figures bound an entry's size. */
   private void measureResources(ScenarioContext context, String name) throws IOException {
     ClusterStatus status = context.getInspector().getStatus();
     long replicaCount = streamReplicas(status).filter(group -> group.getGroupId() == 1).count();
-    LongSummaryStatistics rowBytes =
-        context.readIndexResources(usage -> usage.getDiskBytes() - usage.getLogBytes());
-    context.putFigure(
-        name + "_disk_bytes_per_entry",
-        (double) rowBytes.getSum() / (double) (replicaCount * getBucket().countEntries()));
+    double copyCount = (double) (replicaCount * getBucket().countEntries());
+    long diskBytes = context.readIndexResources(ResourceUsage::getDiskBytes).getSum();
+    long logBytes = context.readIndexResources(ResourceUsage::getLogBytes).getSum();
+    context.putFigure(name + "_table_bytes_per_entry", (double) (diskBytes - logBytes) / copyCount);
+    context.putFigure(name + "_disk_bytes_per_entry", (double) diskBytes / copyCount);
     context.putFigure(
         name + "_max_node_disk_bytes",
         context.readIndexResources(ResourceUsage::getDiskBytes).getMax());

@@ -128,6 +128,20 @@ class ScaleScenariosIT {
   }
 
   @Test
+  void wholeBucketBenchmarkRestoresItsLaterBackup() {
+    runCommand(
+            new BenchCommand(),
+            "whole-bucket",
+            "--entries=3000",
+            "--steps=import,backup,restore",
+            "--set=cluster.partitions=2",
+            "--set=reconciler.ownership-grace=5s",
+            "--set=store.longest-request=1s",
+            "--index-jvm-option=-XX:TieredStopAtLevel=1")
+        .assertPassed("import_seconds", "later_backup_bytes", "restore_seconds");
+  }
+
+  @Test
   void treesBenchmarkChecksItsListings() {
     runCommand(
             new BenchCommand(),
