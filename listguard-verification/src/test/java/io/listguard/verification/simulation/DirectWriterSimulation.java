@@ -69,8 +69,14 @@ final class DirectWriterSimulation {
   Simulation.Report run(long seed) {
     try {
       Simulation.limitTaskCount(world);
+      if (SeedKind.usesRetention(seed)) {
+        inspector.startRetention();
+      }
       new DirectWriterRaces(deployment, workload, history, parameters.lag()).runRace(seed);
       runLoad();
+      if (SeedKind.usesRetention(seed)) {
+        inspector.awaitExpiry();
+      }
       checkFinalState(/* imported= */ false);
       if (world.getRandom().nextBoolean()) {
         importRoot();

@@ -2,6 +2,7 @@ package io.listguard.verification.simulation;
 
 import com.google.common.base.Preconditions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.listguard.client.ListGuardClient;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.wire.Backlog;
@@ -27,6 +28,9 @@ record Inspector(SimulatedScheduler world, ListGuardClient client, History histo
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(15);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Some removals expire before their objects have moved, and others afterwards. */
+  private static final Duration RETENTION = Duration.ofSeconds(20);
 
   /** Lists the namespace and reads every file. */
   void readBack() {
@@ -62,6 +66,22 @@ record Inspector(SimulatedScheduler world, ListGuardClient client, History histo
         .filter(object -> !object.getImported())
         .map(HiddenObject::getKey)
         .toList();
+  }
+
+  void startRetention() {
+    world.await(client.getHistoryClient().setRetentionAsync("/", RETENTION));
+  }
+
+  /** Waits until no removal is retained. */
+  void awaitExpiry() {
+    long deadlineNanos = world.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (world
+            .await(client.getHistoryClient().listRemovalsAsync("/", ByteString.EMPTY))
+            .getRemovalsCount()
+        > 0) {
+      Preconditions.checkState(world.nanoTime() < deadlineNanos, "A removal has not expired");
+      world.runFor(POLL_INTERVAL);
+    }
   }
 
   void startImport() {

@@ -94,11 +94,17 @@ final class Simulation {
     var simulation = new Simulation(world, parameters);
     try {
       limitTaskCount(world);
+      if (SeedKind.usesRetention(seed)) {
+        simulation.inspector.startRetention();
+      }
       simulation
           .parameters
           .race()
           .ifPresentOrElse(race -> simulation.runRace(race, seed), simulation::prepareProfile);
       simulation.runLoad();
+      if (SeedKind.usesRetention(seed)) {
+        simulation.inspector.awaitExpiry();
+      }
       simulation.checkRecovery();
     } catch (RuntimeException e) {
       simulation.violations.add(new Violation(Violation.Kind.NO_PROGRESS, e.toString()));

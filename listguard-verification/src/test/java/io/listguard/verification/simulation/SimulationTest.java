@@ -103,6 +103,19 @@ class SimulationTest {
   }
 
   @Test
+  void retentionKeepsEveryGuarantee() {
+    assertThat(
+            describeFailures(
+                LongStream.range(0, HISTORY_SEED_COUNT)
+                    .map(index -> SeedKind.FIRST_RETENTION_SEED + index)
+                    .filter(SeedKind::usesRetention)
+                    .parallel()
+                    .mapToObj(Simulation::runSeed)
+                    .toList()))
+        .isEmpty();
+  }
+
+  @Test
   void snapshotsAndUndeletesMatchTheirModel() {
     List<Simulation.Report> reports =
         LongStream.range(0, HISTORY_SEED_COUNT)
