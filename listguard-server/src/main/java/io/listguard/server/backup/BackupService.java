@@ -128,6 +128,20 @@ public final class BackupService {
                           .getModeEditor()
                           .restoreRules(request.getRestoreModeRules(), precondition))
               .thenApply(unused -> response);
+      case READ_SNAPSHOT_PAGE ->
+          reconciler
+              .getSnapshots()
+              .readPage(request.getReadSnapshotPage())
+              .thenApply(response::setSnapshotPage);
+      case WRITE_SNAPSHOT_PAGE ->
+          reconciler
+              .requireUnfinishedRestore()
+              .thenCompose(
+                  unused ->
+                      reconciler
+                          .getSnapshots()
+                          .writePage(request.getWriteSnapshotPage(), precondition))
+              .thenApply(response::setSnapshotPage);
       case ERASE_PAGE -> reconciler.erasePage(precondition).thenApply(response::setErased);
       case WRITE_PAGE ->
           reconciler

@@ -9,11 +9,13 @@ import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.FileEntry;
+import io.listguard.protocol.wire.HistoryRules;
 import io.listguard.protocol.wire.PendingImports;
 import io.listguard.protocol.wire.RowCursor;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.protocol.wire.SegmentOptions;
 import io.listguard.protocol.wire.SubtreeBackup;
+import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.namespace.StoreRecords;
 import io.listguard.server.reconciler.BackupRows;
@@ -103,6 +105,7 @@ public final class BackupWriter {
   private final Map<Long, String> importingPrefixesById = new ConcurrentHashMap<>();
   private final AtomicLong pollCount = new AtomicLong();
   private final AtomicLong entryCount = new AtomicLong();
+  private volatile HistoryRules historyRules = HistoryRules.getDefaultInstance();
 
   private BackupWriter(
       BackupConnection connection,
@@ -178,6 +181,10 @@ public final class BackupWriter {
       }
       writer.writePages(header, earlierTimestamp);
       writer.writeImportedObjects();
+      var snapshots = new SnapshotBackup(connection, writer::writePage);
+      for (TreeSnapshot snapshot : writer.historyRules.getSnapshotsList()) {
+        snapshots.writeSnapshot(snapshot);
+      }
       return writer.entryCount.get();
     } finally {
       earlierPages.reset();
@@ -331,6 +338,9 @@ public final class BackupWriter {
     for (BackupPageRequest request = first; ; ) {
       BackupPage page = readPage(request);
       writePage(page);
+      if (page.getRows().hasHistoryRules()) {
+        historyRules = page.getRows().getHistoryRules();
+      }
       if (!page.hasNextRequest()) {
         return null;
       }

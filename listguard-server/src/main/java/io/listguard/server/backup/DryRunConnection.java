@@ -69,6 +69,8 @@ final class DryRunConnection implements BackupConnection {
     switch (request.getOperationCase()) {
       case COUNT_WORKERS -> response.setWorkerCount(BackupWorker.getLocalWorkerCount());
       case RUN_TASK -> response.setTaskResult(new BackupWorker(this).runTask(request.build()));
+      case WRITE_SNAPSHOT_PAGE ->
+          response.setSnapshotPage(request.getWriteSnapshotPage().toBuilder().clearMembers());
       case RESTORE_ROWS ->
           response.addAllUnreferencedKeys(request.getRestoreRows().getPage().getOwnedKeysList());
       case WRITE_PAGES ->

@@ -11,6 +11,7 @@ import io.listguard.protocol.wire.RestoredRows;
 import io.listguard.protocol.wire.RowPage;
 import io.listguard.protocol.wire.TreeSnapshot;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 
 /**
  * Restores the retention rules, and makes each subtree of the bucket's retained objects a removal
- * again. It restores no snapshot.
+ * again. The snapshots follow, since their files may be among those.
  *
  * <p>Invariant: a removal gets its former path only if the bucket has as many files and bytes as
  * the backup recorded for it. Any other is under lost+found, so that no undelete of a table
@@ -37,6 +38,7 @@ final class HistoryRestore {
   private final String lostAndFoundPath;
   private final Map<String, RemovedItem> backedUpItems = new HashMap<>();
   private final Queue<RemovedItem> restoredItems = new ConcurrentLinkedQueue<>();
+  private final SnapshotRestore snapshots;
   private HistoryRules rules = HistoryRules.getDefaultInstance();
 
   HistoryRestore(
@@ -50,22 +52,21 @@ final class HistoryRestore {
     this.root = root;
     this.lostAndFoundPath = lostAndFoundPath;
     this.report = report;
+    snapshots = new SnapshotRestore(connection);
   }
 
   void addRows(RowPage page) {
     page.getRemovedItemsList().forEach(item -> backedUpItems.put(item.getName(), item));
+    if (page.hasCompleteSnapshot()) {
+      snapshots.addSnapshot(page.getCompleteSnapshot());
+    }
     if (page.hasHistoryRules()) {
       rules = page.getHistoryRules();
     }
   }
 
   /** Must follow every decision about the namespace's files, which may have retained objects. */
-  void restoreHistory() throws IOException {
-    for (TreeSnapshot snapshot : rules.getSnapshotsList()) {
-      String path =
-          NamespacePath.parse(snapshot.getPath()).resolveSnapshot(snapshot.getName()) + "/";
-      report.accept(new Difference(Difference.Kind.REMOVED, path, ""));
-    }
+  void restoreEntries() throws IOException {
     BucketContents.Level level = bucket.listLevel(root.getPrefix());
     var tasks = new TaskRunner(connection.getExecutor());
     for (String name : level.directoryNames()) {
@@ -89,7 +90,17 @@ final class HistoryRestore {
       }
     }
     root.flushSlots();
-    sendRows();
+  }
+
+  /** Follows {@link #restoreEntries}. */
+  void restoreSnapshots(Path file) throws IOException {
+    if (snapshots.hasSnapshots()) {
+      BackupReader.readFile(file, page -> snapshots.restorePage(page.getRows().getSnapshotPage()));
+    }
+    for (TreeSnapshot lost : snapshots.listSnapshots(/* lost= */ true)) {
+      String path = NamespacePath.parse(lost.getPath()).resolveSnapshot(lost.getName()) + "/";
+      report.accept(new Difference(Difference.Kind.REMOVED, path, ""));
+    }
   }
 
   private void restoreDirectory(RestoredDirectory directory, RemovedItem.Builder item)
@@ -118,6 +129,7 @@ final class HistoryRestore {
       throws IOException {
     if (!bucket.isSourceKey(object.key())) {
       directory.addFile(name, FileLocator.toFile(object));
+      snapshots.addRetainedObject(object);
       item.setRemovalTimeMillis(object.lastModified().toEpochMilli());
       item.setByteCount(item.getByteCount() + object.size()).setFileCount(item.getFileCount() + 1);
     }
@@ -145,8 +157,11 @@ final class HistoryRestore {
             root.getPrefix() + found.getName() + suffix));
   }
 
-  private void sendRows() throws IOException {
-    if (restoredItems.isEmpty() && rules.getRetentionRulesCount() == 0) {
+  /** Is the last step. */
+  void sendRows() throws IOException {
+    if (restoredItems.isEmpty()
+        && rules.getRetentionRulesCount() == 0
+        && !snapshots.hasSnapshots()) {
       return;
     }
     // Ranks keep the order of the removals, and precede every timestamp of the new cluster.
@@ -157,6 +172,7 @@ final class HistoryRestore {
       for (RemovedItem item : items) {
         page.addRemovedItems(
             item.toBuilder()
+                .addAllSnapshotGenerations(snapshots.getGenerations(item.getName()))
                 .setTimestamp(1 + Arrays.binarySearch(timestamps, item.getTimestamp())));
       }
       sendPage(page);
@@ -164,7 +180,10 @@ final class HistoryRestore {
     sendPage(
         RowPage.newBuilder()
             .setHistoryRules(
-                HistoryRules.newBuilder().addAllRetentionRules(rules.getRetentionRulesList())));
+                HistoryRules.newBuilder()
+                    .setGeneration(rules.getGeneration())
+                    .addAllRetentionRules(rules.getRetentionRulesList())
+                    .addAllSnapshots(snapshots.listSnapshots(/* lost= */ false))));
   }
 
   private void sendPage(RowPage.Builder page) throws IOException {

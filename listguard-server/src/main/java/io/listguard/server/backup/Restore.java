@@ -193,6 +193,7 @@ public final class Restore {
     restoreRetainedTombstones(file);
     comparePages(file, segments, segmentTasks);
     finishDirectories();
+    history.restoreSnapshots(file);
     findShadowedObjects(bucket.getUncomparedPrefixes());
     restoreOwnedKeys(file, segments, segmentTasks);
     finishRestore();
@@ -408,7 +409,7 @@ public final class Restore {
     runBottomUp(List.of(root), DirectoryRestore::restoreDisplacedFiles);
     runBottomUp(List.of(root), DirectoryRestore::dropEmptyEntriesIfRemoved);
     runBottomUp(List.of(root), DirectoryRestore::finishDirectory);
-    history.restoreHistory();
+    history.restoreEntries();
   }
 
   private void finishRestore() throws IOException {
@@ -425,6 +426,7 @@ public final class Restore {
     tasks.awaitTasks();
     lostAndFound.flushSlots();
     copier.awaitCopies();
+    history.sendRows();
     if (header.getModeRules().getRulesCount() > 0) {
       connection.sendRequest(BackupRequest.newBuilder().setRestoreModeRules(header.getModeRules()));
     }

@@ -3,8 +3,10 @@ package io.listguard.server.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.wire.HistoryRules;
 import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.protocol.wire.RowPage;
+import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Writes the retention rules and the removals of a restore. Each write can be repeated. */
 public record RestoredHistoryWriter(Index index, StoreClock clock) {
-  /** A restore loses the snapshots and the later rules that may have been keeping a removal. */
+  /** A restore loses the later snapshots and rules that may have been keeping a removal. */
   private static final Duration MIN_KEEP = Duration.ofDays(7);
 
   public CompletableFuture<Void> writeRows(RowPage page, Consumer<Transaction> precondition) {
@@ -40,7 +42,13 @@ public record RestoredHistoryWriter(Index index, StoreClock clock) {
                         .toByteString());
               }
               if (page.hasHistoryRules()) {
-                HistoryTable.overwriteRules(transaction, page.getHistoryRules());
+                HistoryRules.Builder rules = page.getHistoryRules().toBuilder();
+                for (TreeSnapshot.Builder snapshot : rules.getSnapshotsBuilderList()) {
+                  snapshot.setDirectoryId(
+                      SnapshotTransfer.toDirectoryId(
+                          snapshot.getDirectoryId(), index.getPartitionCount()));
+                }
+                HistoryTable.overwriteRules(transaction, rules.build());
               }
               return transaction.commit();
             })

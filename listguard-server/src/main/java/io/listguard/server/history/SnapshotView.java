@@ -22,6 +22,7 @@ import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.namespace.HistoryRows;
 import io.listguard.server.namespace.Lineages;
+import io.listguard.server.namespace.StoreView;
 import io.listguard.server.storage.Row;
 import java.util.Collection;
 import java.util.List;
@@ -214,7 +215,8 @@ record SnapshotView(Index index, TreeSnapshot snapshot, long timestamp) {
 
   /** Returns the entry of {@code member}, with the object that has its bytes now. */
   CompletableFuture<Entry> locateObject(Member member) {
-    return member.departed() && member.entry().hasFile()
+    // An empty file of a restored snapshot has neither an id nor an object.
+    return member.departed() && member.entry().getFile().getLineage().getFileId() != 0
         ? followFile(member, 0)
         : completedFuture(member.entry());
   }
@@ -232,8 +234,18 @@ record SnapshotView(Index index, TreeSnapshot snapshot, long timestamp) {
                     .thenCompose(
                         file ->
                             file.getLineage().getFileId() == fileId
-                                ? completedFuture(member.entry().toBuilder().setFile(file).build())
+                                ? completedFuture(switchToObject(member.entry(), file))
                                 : followIfMoved(member, location, attempt)));
+  }
+
+  /** After a restore, {@code current} may be another file with the same bytes. */
+  private static Entry switchToObject(Entry entry, FileEntry current) {
+    Entry.Builder switched = entry.toBuilder();
+    switched
+        .getFileBuilder()
+        .setObjectKey(current.getObjectKey())
+        .setObjectEtag(StoreView.getObjectEtag(current));
+    return switched.build();
   }
 
   private CompletableFuture<Entry> followIfMoved(Member member, FileLocation tried, int attempt) {

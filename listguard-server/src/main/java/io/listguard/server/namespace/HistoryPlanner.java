@@ -181,7 +181,7 @@ final class HistoryPlanner {
       if (lineage.getFileId() == 0) {
         lineage.setFileId(
             HistoryRows.createFileId(
-                scheduler.getRandom(), transaction.getPartition(source.toSlotKey())));
+                scheduler.getRandom().nextLong(), transaction.getPartition(source.toSlotKey())));
       }
       HistoryRows.putLocation(
           transaction, lineage.getFileId(), destination.toSlotKey(), holders, timestamp);

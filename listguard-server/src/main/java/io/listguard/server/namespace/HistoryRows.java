@@ -16,7 +16,6 @@ import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.random.RandomGenerator;
 
 /** The keys and partitions of the rows of retained history, which are part of the disk format. */
 public final class HistoryRows {
@@ -93,8 +92,8 @@ public final class HistoryRows {
   }
 
   /** A file's id has its partition, as a directory's id has that of its parent link. */
-  static long createFileId(RandomGenerator random, int partition) {
-    return ((random.nextLong() | Long.MIN_VALUE) & -DirectoryIds.MAX_PARTITION_COUNT) | partition;
+  public static long createFileId(long randomBits, int partition) {
+    return ((randomBits | Long.MIN_VALUE) & -DirectoryIds.MAX_PARTITION_COUNT) | partition;
   }
 
   public static int getLocationPartition(long fileId, int partitionCount) {

@@ -9,6 +9,7 @@ import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.write.ObjectWriter;
+import io.listguard.server.history.SnapshotTransfer;
 import io.listguard.server.importer.ModeEditor;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
@@ -56,6 +57,10 @@ public final class BackupSupport {
 
   public BackupRows getRows() {
     return backupRows;
+  }
+
+  public SnapshotTransfer getSnapshots() {
+    return new SnapshotTransfer(modeEditor.namespace());
   }
 
   public ModeEditor getModeEditor() {

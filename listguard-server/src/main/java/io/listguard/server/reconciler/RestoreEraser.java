@@ -25,7 +25,9 @@ record RestoreEraser(Index index, RowFinder rowFinder, Consumer<Transaction> pre
           Table.RELEASED_OBJECT,
           Table.SLOT_TASK,
           Table.RETAINED_TOMBSTONE,
-          Table.REMOVED_ITEM);
+          Table.REMOVED_ITEM,
+          Table.DEPARTED_ENTRY,
+          Table.FILE_LOCATION);
 
   /** Returns false if nothing was left. */
   CompletableFuture<Boolean> erasePage() {

@@ -25,7 +25,12 @@ public record OwnershipCheck(Supplier<CompletableFuture<Void>> check, RequestHan
   /** Returns whether {@code request} is a step of a backup, and not of a restore. */
   public static boolean readsIndex(BackupRequest request) {
     return switch (request.getOperationCase()) {
-      case BEGIN_BACKUP, READ_PAGE, READ_PAGES, READ_DIRECTORY_STATES, READ_STORED_OWNED_ROWS ->
+      case BEGIN_BACKUP,
+          READ_PAGE,
+          READ_SNAPSHOT_PAGE,
+          READ_PAGES,
+          READ_DIRECTORY_STATES,
+          READ_STORED_OWNED_ROWS ->
           true;
       default -> false;
     };

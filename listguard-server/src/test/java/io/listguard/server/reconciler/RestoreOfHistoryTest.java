@@ -7,8 +7,11 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.NamespacePath;
+import io.listguard.protocol.listing.ListingEntry;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.HistoryRequest;
 import io.listguard.protocol.wire.HistoryResponse;
+import io.listguard.protocol.wire.ListRequest;
 import io.listguard.protocol.wire.MutationRequest;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.RemovedItem;
@@ -17,12 +20,15 @@ import io.listguard.protocol.wire.Undelete;
 import io.listguard.server.backup.BackupWriter;
 import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
+import io.listguard.server.history.SnapshotService;
+import io.listguard.server.index.format.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,19 +168,87 @@ class RestoreOfHistoryTest {
     fixture.assertConvergesTo(Map.of("w/t/a", "a", "w/t/b", "b", "w/t/empty/", ""));
   }
 
-  @Test
-  void lostSnapshotIsReportedAndLeavesNoLineage() throws IOException {
+  private void createSnapshot(String name) {
     sendHistory(
-        "/w",
-        HistoryRequest.newBuilder().setCreateSnapshot(SnapshotCreation.newBuilder().setName("s")));
-    fixture.putFile("/w/f", "f");
+        "/w/t",
+        HistoryRequest.newBuilder().setCreateSnapshot(SnapshotCreation.newBuilder().setName(name)));
+  }
+
+  /** Returns the bytes by listing key. Those of a directory are empty. */
+  private Map<String, String> readSnapshot(String name) {
+    String root = "/w/t/.snapshot/" + name;
+    var request = ListRequest.newBuilder().setPath(root).setRecursive(true).build();
+    Map<String, String> contents = new TreeMap<>();
+    for (ListingEntry listed :
+        ReconcilerFixture.decodeEntries(
+            fixture.awaitCall(
+                node ->
+                    new SnapshotService(node.namespace(), 0)
+                        .list(request, () -> node.listings().list(request))))) {
+      NamespacePath path = NamespacePath.parse(root + "/" + listed.name());
+      Entry entry =
+          fixture.awaitCall(
+              node ->
+                  new SnapshotService(node.namespace(), 0)
+                      .lookUp(path, () -> node.namespace().lookUp(path)));
+      String key = entry.getFile().getObjectKey();
+      contents.put(listed.toKey(), key.isEmpty() ? "" : fixture.bucket.getContents().get(key));
+    }
+    return contents;
+  }
+
+  @Test
+  void snapshotsOutlastARestoreAndTheRemovalsBeforeAndAfterIt() throws IOException {
+    fixture.createDirectory("/w/t/d");
+    fixture.putFile("/w/t/d/c", "c");
+    fixture.putFile("/w/t/d/zero", "");
+    createSnapshot("first");
+    fixture.putFile("/w/t/a", "a2");
+    createSnapshot("second");
     awaitSweep();
-    assertThat(fixture.lookUp(NamespacePath.parse("/w/f")).getFile().hasLineage()).isTrue();
+    Map<String, String> first =
+        Map.of("a", "a", "b", "b", "d/", "", "d/c", "c", "d/zero", "", "empty/", "");
+    Map<String, String> second = new TreeMap<>(first);
+    second.put("a", "a2");
     writeBackup();
+    fixture.deletePath("/w/t/d");
+    fixture.putFile("/w/t/later", "later");
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(readSnapshot("first")).isEqualTo(first);
+    assertThat(readSnapshot("second")).isEqualTo(second);
+    createSnapshot("third");
+    sendHistory("/w", HistoryRequest.newBuilder().setSetKeepSeconds(0));
+    fixture.renamePath("/w/t/b", "/w/b");
+    fixture.deletePath("/w");
+    awaitSweep();
+    awaitSweep();
+    assertThat(readSnapshot("first")).isEqualTo(first);
+    assertThat(readSnapshot("second")).isEqualTo(second);
+    assertThat(readSnapshot("third"))
+        .isEqualTo(Map.of("a", "a2", "b", "b", "empty/", "", "later", "later"));
+    assertThat(
+            sendHistory("/", HistoryRequest.newBuilder().setListRemovals(ByteString.EMPTY))
+                .getRemovalsList())
+        .allMatch(item -> item.getSnapshotGenerationsCount() > 0);
+  }
+
+  @Test
+  void snapshotThatLacksAFileIsReportedAndLeavesNoRow() throws IOException {
+    createSnapshot("s");
+    fixture.putFile("/w/t/f", "f");
+    awaitSweep();
+    assertThat(fixture.lookUp(NamespacePath.parse("/w/t/f")).getFile().hasLineage()).isTrue();
+    writeBackup();
+    fixture.bucket.deleteObject("w/t/b");
     restoreBackup();
 
     assertThat(differences)
-        .containsExactly(new Difference(Difference.Kind.REMOVED, "/w/.snapshot/s/", ""));
-    assertThat(fixture.lookUp(NamespacePath.parse("/w/f")).getFile().hasLineage()).isFalse();
+        .contains(new Difference(Difference.Kind.REMOVED, "/w/t/.snapshot/s/", ""));
+    assertThat(sendHistory("/", HistoryRequest.newBuilder().setListRules(true)).getSnapshotsList())
+        .isEmpty();
+    assertThat(fixture.cluster.countRows(Table.DEPARTED_ENTRY)).isZero();
+    assertThat(fixture.lookUp(NamespacePath.parse("/w/t/f")).getFile().hasLineage()).isFalse();
   }
 }

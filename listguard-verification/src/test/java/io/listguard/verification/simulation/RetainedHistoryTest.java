@@ -151,6 +151,19 @@ class RetainedHistoryTest {
   }
 
   @Test
+  void newDirectoryIsKeptForAnOlderFileInIt() {
+    putFile("/t/f", "f");
+    createSnapshot("/t", "s");
+    world.await(client.createDirectoryAsync("/t/new"));
+    world.await(client.renameAsync("/t/f", "/t/new/f"));
+    delete("/t/new");
+    awaitSweeps();
+    awaitSweeps();
+
+    assertThat(readFile("/t/.snapshot/s/f")).isEqualTo("f");
+  }
+
+  @Test
   void snapshotFollowsItsFilesToManyOtherDirectories() {
     List<String> names = IntStream.range(10, 40).mapToObj(String::valueOf).toList();
     names.forEach(name -> putFile("/w/t/" + name, name));
