@@ -25,6 +25,12 @@ final class LaggingRows implements ReplicaRows {
     applyRandomPrefix();
   }
 
+  void applyAllBatches() {
+    while (!unappliedBatches.isEmpty()) {
+      rows.apply(unappliedBatches.remove());
+    }
+  }
+
   private void applyRandomPrefix() {
     if (random.nextInt(4) == 0) {
       while (!unappliedBatches.isEmpty() && random.nextInt(8) != 0) {

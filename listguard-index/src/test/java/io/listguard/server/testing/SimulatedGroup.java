@@ -65,6 +65,11 @@ public final class SimulatedGroup {
     return committedRows;
   }
 
+  /** Makes the followers apply every committed batch. */
+  public void catchUpFollowers() {
+    followerRows.applyAllBatches();
+  }
+
   ReplicaRows getFollowerRows() {
     return followerRows;
   }

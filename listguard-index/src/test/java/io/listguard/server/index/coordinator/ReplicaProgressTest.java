@@ -9,6 +9,7 @@ import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.testing.SimulatedCluster;
+import io.listguard.server.testing.SimulatedGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ class ReplicaProgressTest {
   private final SimulatedCluster<Index> cluster =
       new SimulatedCluster<>(world, 3, (scheduler, transactions) -> transactions.getIndex());
   private final Index reader = cluster.getNode(1).services();
-  private final Index writer = cluster.getNode(2).services();
+  private final Index writer = cluster.getNode(0).services();
   private int shardRequestCount;
   private boolean dropsOutcomes;
 
@@ -87,6 +88,7 @@ class ReplicaProgressTest {
                     .getDirectories()
                     .getSlots(getDirectoryId(index), List.of(NAME), timestamp, timestamp)));
     world.runFor(Duration.ofMillis(100));
+    cluster.getGroups().forEach(SimulatedGroup::catchUpFollowers);
   }
 
   @Test

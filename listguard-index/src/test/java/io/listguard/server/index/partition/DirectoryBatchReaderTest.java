@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryBatchReaderTest {
-  private static final SlotStoreConfig CONFIG = new SlotStoreConfig(16, Duration.ZERO, 1 << 20);
+  private static final SlotStoreConfig CONFIG = new SlotStoreConfig(64, Duration.ZERO, 1 << 20);
   private static final long READ_TIMESTAMP = 10;
 
   /** Directories of one block with two files, which split before one of the reads of their rows. */
@@ -67,7 +67,7 @@ class DirectoryBatchReaderTest {
     private void countRead() {
       if (readCount++ == splitReadIndex) {
         writeFiles(
-            IntStream.range(0, 40).mapToObj(index -> "m" + index).toList(), READ_TIMESTAMP + 1);
+            IntStream.range(0, 100).mapToObj(index -> "m" + index).toList(), READ_TIMESTAMP + 1);
       }
     }
 
@@ -105,6 +105,14 @@ class DirectoryBatchReaderTest {
 
     assertThat(partition.countEntries()).hasSize(50).containsOnly(2);
     assertThat(partition.readCount).isEqualTo(3);
+  }
+
+  @Test
+  void sharedScansOmitAFileThatWasCreatedAfterTheTimestamp() {
+    var partition = new Partition(/* directoryCount= */ 5, /* splitReadIndex= */ -1);
+    partition.writeFiles(List.of("b", "c"), READ_TIMESTAMP + 1);
+
+    assertThat(partition.countEntries()).containsOnly(2);
   }
 
   @ParameterizedTest
