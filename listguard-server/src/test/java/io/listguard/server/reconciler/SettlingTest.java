@@ -4,11 +4,13 @@ import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.listguard.protocol.wire.Explanation;
+import io.listguard.server.index.format.Table;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The waits of the reconciler, each in a schedule in which no other margin replaces it. */
@@ -71,6 +73,28 @@ class SettlingTest {
       fixture.world.runFor(POLL_INTERVAL);
     }
     fixture.assertConvergesTo(Map.of());
+  }
+
+  @Test
+  void deletesOfDiscardedCopiesShareAClaimRow() {
+    fixture.createDirectory("/_temporary");
+    fixture.createDirectory("/_temporary/job");
+    List<String> names = IntStream.range(0, 20).mapToObj(number -> "file-" + number).toList();
+    names.forEach(name -> fixture.putFile("/_temporary/job/" + name, "content"));
+    fixture.world.runFor(LAG.multipliedBy(2));
+    List<Long> copyNanos = recordCallNanos("copyObject");
+    fixture.renamePath("/_temporary/job", "/job");
+    fixture.world.runUntil(() -> copyNanos.size() == names.size(), Duration.ofMinutes(1));
+    names.subList(1, names.size()).forEach(name -> fixture.deletePath("/job/" + name));
+    List<Long> deleteNanos = recordCallNanos("deleteObject");
+
+    while (deleteNanos.isEmpty()) {
+      // The other row is that of the temporary directory's marker.
+      assertThat(fixture.cluster.countRows(Table.CLAIM)).isBetween(1, 2);
+      fixture.world.runFor(POLL_INTERVAL);
+    }
+    fixture.deletePath("/_temporary");
+    fixture.assertConvergesTo(Map.of("job/file-0", "content"));
   }
 
   /** LIST and HEAD both miss the object, so only its ownership row keeps the tombstone. */

@@ -16,6 +16,7 @@ import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RetainedTombstones;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.bucket.rows.StoredRow;
+import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.namespace.Position;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Writes a {@link ClaimRowDecision}: it switches entries to their copies, and ends ownerships. */
 public record ClaimFinisher(
@@ -56,19 +56,14 @@ public record ClaimFinisher(
         .thenCompose(unused -> new FallbackCopies(retainedTombstones.rows()).deleteRows(seconds));
   }
 
-  /** Each claim that does not end gets a row of its own, for a later scan. */
+  /** The claims that do not end get new rows, for a later scan. */
   void applyDecision(
       Transaction transaction,
       StoredRow row,
       ClaimRowDecision decision,
       Optional<DirectoryView> view,
       Map<String, StoredRow> markers) {
-    List<StoredRow> remainingRows =
-        Stream.concat(
-                decision.postponed.stream().map(settled -> Map.of(settled.key(), settled.claim())),
-                decision.attempts.stream().map(attempt -> Map.of(attempt.key(), attempt.claim())))
-            .map(claim -> ClaimRows.createRow(rowKeys, claim))
-            .toList();
+    List<StoredRow> remainingRows = createRemainingRows(decision);
     remainingRows.forEach(remaining -> remaining.address().requireAbsent(transaction));
     row.delete(transaction);
     remainingRows.forEach(remaining -> remaining.put(transaction));
@@ -80,6 +75,27 @@ public record ClaimFinisher(
         live ->
             recorder.releaseFiles(
                 transaction, switchToCopies(transaction, live, decision.verifiedWrites, markers)));
+  }
+
+  /**
+   * Sibling deletes share a row, because their next attempt is one batch. Others may differ again.
+   */
+  private List<StoredRow> createRemainingRows(ClaimRowDecision decision) {
+    List<Map<String, Claim>> groups = new ArrayList<>();
+    decision.postponed.forEach(settled -> groups.add(Map.of(settled.key(), settled.claim())));
+    Map<String, Map<String, Claim>> deletesByPrefix = new LinkedHashMap<>();
+    for (ClaimAttempt attempt : decision.attempts) {
+      if (attempt.claim().hasWrite()) {
+        groups.add(Map.of(attempt.key(), attempt.claim()));
+      } else {
+        deletesByPrefix
+            .computeIfAbsent(
+                ReconcilerKeys.getParentPrefix(attempt.key()), unused -> new LinkedHashMap<>())
+            .put(attempt.key(), attempt.claim());
+      }
+    }
+    groups.addAll(deletesByPrefix.values());
+    return groups.stream().map(claims -> ClaimRows.createRow(rowKeys, claims)).toList();
   }
 
   private void queuePrunes(Transaction transaction, int partition, ClaimRowDecision decision) {
