@@ -40,4 +40,7 @@ That model has smaller jobs than `production`, whose rise was twice its own.
 
 ## Checks
 
-No checker changed: the simulation still requires that no claim ends within a lag bound after a write of its key.
+`FinalCopyTest` fails for each of the five removals in `experiments/rule-removal/final-copies.txt`. Sixty seeds of the simulation had 28 early switches, and 18 claims that had to wait.
+
+**What failed.** 150 seeds did not notice the removal of `final-copy-visible`. The simulation checked the lag bound only where a key loses its owner, and a switch keeps it.
+`PruningMonitor` now checks each switch too, and seed 54 then fails. Its first version looked for COPY requests, which the log has as PUTs, and so could not fail.

@@ -3,6 +3,7 @@ package io.listguard.verification.simulation;
 import com.google.common.collect.Lists;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.protocol.wire.DirectoryEntry;
+import io.listguard.protocol.wire.FileEntry;
 import io.listguard.s3api.S3Operation;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.format.Rows;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Checks G3 at the commit of each prune in the root or in a merged directory. The keys that such a
@@ -70,7 +72,33 @@ final class PruningMonitor {
     }
   }
 
+  /** An entry may name a copy only once every reader finds it. */
+  private void checkSwitch(FileEntry oldFile, FileEntry newFile) {
+    if (newFile.getCopyEpochSecond() == 0
+        || !oldFile.getObjectKey().startsWith(RaceDriver.STAGING_PREFIX)
+        || oldFile.getObjectKey().equals(newFile.getObjectKey())) {
+      return;
+    }
+    streamUnsettledRequests(newFile.getObjectKey())
+        .filter(
+            request -> request.operation() == S3Operation.PUT && !producer.isForeign(request.key()))
+        .forEach(
+            request ->
+                violations.add(
+                    new Violation(
+                        Violation.Kind.PRUNED_WITHOUT_VERIFICATION,
+                        "An entry switched within the lag bound after " + request)));
+  }
+
+  private Stream<LoggedRequest> streamUnsettledRequests(String key) {
+    long settledMillis = world.currentTimeMillis() - lag.toMillis();
+    return Lists.reverse(requests).stream()
+        .takeWhile(request -> request.timeMillis() > settledMillis)
+        .filter(request -> request.key().equals(key));
+  }
+
   private void inspectChange(SlotOracle.Change change) {
+    checkSwitch(change.oldSlot().getEntry().getFile(), change.newSlot().getEntry().getFile());
     if (change.newSlot().hasEntry()) {
       DirectoryEntry directory = change.newSlot().getEntry().getDirectory();
       backingPrefixes.put(directory.getDirectoryId(), directory.getBackingPrefix());
@@ -114,10 +142,8 @@ final class PruningMonitor {
     if (key.startsWith(RaceDriver.STAGING_PREFIX) || producer.wasDeletedDirectly(key)) {
       return;
     }
-    long settledMillis = world.currentTimeMillis() - lag.toMillis();
-    Lists.reverse(requests).stream()
-        .takeWhile(request -> request.timeMillis() > settledMillis)
-        .filter(request -> request.operation().isMutation() && request.key().equals(key))
+    streamUnsettledRequests(key)
+        .filter(request -> request.operation().isMutation())
         .forEach(
             request ->
                 violations.add(
