@@ -27,9 +27,9 @@ Checks that have already passed add no stage to a request's future, and the conn
 
 | | before | with the path changes |
 | --- | --- | --- |
-| client loop, µs a call, in each run's last step without a profiler | 66.5 | 58.9 |
+| client loop, µs a call, in the steps without a profiler | 66.5 | 66.1, 58.9 |
 
-**That is within the noise:** the same build took 57 to 66 µs, and unchanged pools varied by 30%. Entry 1103 has the run on a quiet machine.
+**That is within the noise:** unchanged pools varied by 30% between runs. The short runs on a quiet machine (1103) show no gain either.
 
 ## What stands in the way
 

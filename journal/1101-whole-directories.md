@@ -18,7 +18,7 @@ Merged directories, and those above 32,768 slots, keep the cache of single slots
 | `CallMix`, one node, 270,000 files, share of the client loop by async-profiler | e9135f9c | with 1100 and this |
 | --- | --- | --- |
 | a lookup, from its timestamp to its entry | 10.5% | 6.0% |
-| of which reads of the replica | 5.9% | 1.0% |
+| of which reads that missed the caches | 5.9% | 1.0% |
 
 | `CallMix`, 12 nodes, 1,500 reads a second, 13,500 files; 10 to 20 s / 20 to 30 s after the start | before | after |
 | --- | --- | --- |

@@ -73,6 +73,11 @@ public interface Scheduler extends Executor {
     return false;
   }
 
+  /** Returns whether so many clients are active that few can be waiting for each reply in turn. */
+  default boolean hasManyCallers() {
+    return false;
+  }
+
   default CompletableFuture<Void> sleep(Duration delay) {
     var elapsed = new CompletableFuture<Void>();
     schedule(delay, () -> elapsed.complete(null));

@@ -30,6 +30,10 @@ final class NodeThreads implements Scheduler {
   private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
   private static final int MAX_STORE_LOOP_COUNT = 8;
 
+  // In 100 ms. Fewer callers may each wait for a reply before their next request.
+  private static final int MIN_PACED_CONNECTION_COUNT = 100;
+  private static final int MIN_PACED_STORE_REQUEST_COUNT = 200;
+
   final EventLoops clientLoops;
 
   /** Run the TLS handshakes of clients, each of which costs as much as ten requests. */
@@ -61,12 +65,19 @@ final class NodeThreads implements Scheduler {
   NodeThreads(int coreCount) {
     int half = Math.max(1, coreCount / 2);
     workers = new SystemScheduler("worker", Math.max(2, coreCount));
-    clientLoops = EventLoops.createBalanced("client", coreCount, CLIENT_POLL_INTERVAL);
+    clientLoops =
+        EventLoops.createBalanced(
+            "client", coreCount, CLIENT_POLL_INTERVAL, MIN_PACED_CONNECTION_COUNT);
     handshakeLoops = new EventLoops("handshake", half);
     storeLoops =
         EventLoops.createBalanced(
-            "store", Math.min(MAX_STORE_LOOP_COUNT, coreCount), STORE_POLL_INTERVAL);
-    peerLoops = EventLoops.createBalanced("peer", half, Duration.ZERO);
+            "store",
+            Math.min(MAX_STORE_LOOP_COUNT, coreCount),
+            STORE_POLL_INTERVAL,
+            MIN_PACED_STORE_REQUEST_COUNT);
+    peerLoops =
+        EventLoops.createBalanced(
+            "peer", half, Duration.ZERO, /* minPacedCallerCount= */ Integer.MAX_VALUE);
     bulkLoops = new EventLoops("bulk", Math.max(1, coreCount / 4));
     var factory = new ThreadFactoryBuilder().setDaemon(true).setNameFormat("batch-%d").build();
     for (int i = 0; i < half; i++) {
@@ -105,6 +116,11 @@ final class NodeThreads implements Scheduler {
   public boolean areCallersDelayed() {
     BackgroundGate gate = backgroundGate;
     return gate != null && gate.areCallersDelayed();
+  }
+
+  @Override
+  public boolean hasManyCallers() {
+    return clientLoops.getBalancer().isPaced();
   }
 
   @Override

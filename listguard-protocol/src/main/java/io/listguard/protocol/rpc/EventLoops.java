@@ -74,13 +74,14 @@ public final class EventLoops implements AutoCloseable {
   }
 
   /**
-   * Creates loops of which only as many get work as the load needs. While they have many callers,
-   * they poll once per {@code busyPollInterval}, unless that is zero.
+   * Creates loops of which only as many get work as the load needs. While they have {@code
+   * minPacedCallerCount} callers in 100 ms, they poll once per {@code busyPollInterval}, unless
+   * that is zero.
    */
   public static EventLoops createBalanced(
-      String name, int maxThreadCount, Duration busyPollInterval) {
+      String name, int maxThreadCount, Duration busyPollInterval, int minPacedCallerCount) {
     var loops = new EventLoops(name, maxThreadCount);
-    loops.balancer.start(loops.acceptor, busyPollInterval);
+    loops.balancer.start(loops.acceptor, busyPollInterval, minPacedCallerCount);
     return loops;
   }
 

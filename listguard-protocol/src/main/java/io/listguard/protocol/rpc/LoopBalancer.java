@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.LongAdder;
 /** Measures a group of event loops, and applies a {@link LoopPolicy} to it once it has started. */
 public final class LoopBalancer {
   private final List<PacedEventLoop> loops;
-  private final LoopPolicy policy;
   private final long[] busyNanosByLoop;
   private final LongAdder callerCount = new LongAdder();
   private long intervalStartNanos;
@@ -20,18 +19,21 @@ public final class LoopBalancer {
 
   LoopBalancer(List<PacedEventLoop> loops) {
     this.loops = loops;
-    policy = new LoopPolicy(loops.size());
     busyNanosByLoop = new long[loops.size()];
     activeCount = loops.size();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends with its executor.
-  void start(ScheduledExecutorService timer, Duration pollInterval) {
+  void start(ScheduledExecutorService timer, Duration pollInterval, int minPacedCallerCount) {
+    var policy = new LoopPolicy(loops.size(), minPacedCallerCount);
     setActiveCount(policy.getActiveCount());
     intervalStartNanos = System.nanoTime();
     long intervalNanos = LoopPolicy.INTERVAL.toNanos();
     timer.scheduleWithFixedDelay(
-        () -> endInterval(pollInterval), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        () -> endInterval(policy, pollInterval),
+        intervalNanos,
+        intervalNanos,
+        TimeUnit.NANOSECONDS);
   }
 
   /** Returns the number of loops, from index 0, that should get work. */
@@ -63,7 +65,7 @@ public final class LoopBalancer {
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer writes intervalNumber.
-  private void endInterval(Duration pollInterval) {
+  private void endInterval(LoopPolicy policy, Duration pollInterval) {
     long nowNanos = System.nanoTime();
     double totalLoad = 0;
     double maxLoad = 0;
@@ -80,8 +82,7 @@ public final class LoopBalancer {
     }
     intervalStartNanos = nowNanos;
     intervalNumber++;
-    policy.recordInterval(
-        totalLoad, maxLoad, pollInterval.isZero() ? 0 : callerCount.sumThenReset());
+    policy.recordInterval(totalLoad, maxLoad, callerCount.sumThenReset());
     setActiveCount(policy.getActiveCount());
     paced = policy.isPaced();
     loops.forEach(loop -> loop.setPollInterval(paced ? pollInterval : Duration.ZERO));

@@ -30,10 +30,8 @@ final class LoopPolicy {
   /** The weight of the last interval in a moving average, which hides a collector's pause. */
   private static final double SAMPLE_WEIGHT = 0.25;
 
-  /** Fewer callers in an interval may each wait for a reply before their next request. */
-  private static final int MIN_PACED_CALLER_COUNT = 200;
-
   private final int loopCount;
+  private final int minPacedCallerCount;
   private int activeCount = 1;
   private boolean paced;
   private double meanTotalLoad;
@@ -41,7 +39,8 @@ final class LoopPolicy {
   private boolean wasSaturated;
   private int lightIntervalCount;
 
-  LoopPolicy(int loopCount) {
+  LoopPolicy(int loopCount, int minPacedCallerCount) {
+    this.minPacedCallerCount = minPacedCallerCount;
     this.loopCount = loopCount;
   }
 
@@ -54,7 +53,7 @@ final class LoopPolicy {
   void recordInterval(double totalLoad, double maxLoad, long callerCount) {
     meanTotalLoad += SAMPLE_WEIGHT * (totalLoad - meanTotalLoad);
     meanCallerCount += SAMPLE_WEIGHT * (callerCount - meanCallerCount);
-    paced = meanCallerCount >= (paced ? MIN_PACED_CALLER_COUNT / 2 : MIN_PACED_CALLER_COUNT);
+    paced = meanCallerCount >= (paced ? minPacedCallerCount / 2 : minPacedCallerCount);
 
     boolean saturated = maxLoad >= SATURATED_LOAD;
     int requiredCount = countRequiredLoops(meanTotalLoad);

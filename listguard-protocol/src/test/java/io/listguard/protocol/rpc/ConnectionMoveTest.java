@@ -140,7 +140,9 @@ class ConnectionMoveTest {
 
   @Test
   void connectionsSpreadUnderLoadAndReturnToOneLoop() throws IOException {
-    try (var loops = EventLoops.createBalanced("server", LOOP_COUNT, Duration.ofMillis(1))) {
+    try (var loops =
+        EventLoops.createBalanced(
+            "server", LOOP_COUNT, Duration.ofMillis(1), /* minPacedCallerCount= */ 200)) {
       List<RpcChannel> channels = openChannels(loops);
       await()
           .atMost(TIMEOUT)

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class LoopPolicyTest {
   private static final int MANY_CALLERS = 1000;
 
-  private final LoopPolicy policy = new LoopPolicy(16);
+  private final LoopPolicy policy = new LoopPolicy(16, /* minPacedCallerCount= */ 200);
 
   /** Spreads {@code demand} cores of work evenly over the active loops. */
   private void runIntervals(int intervalCount, double demand, int callerCount) {

@@ -136,7 +136,7 @@ public final class PeerChannels implements PeerTransport {
 
   /**
    * On a congested network, and on a busy node with many peers, the small reads and writes to one
-   * peer share a connection and few packets (journal/1104-packets-between-nodes.md).
+   * peer share a connection and few packets (journal/1104-twelve-nodes.md).
    */
   @Override
   public CompletableFuture<PeerResponse> call(int nodeId, PeerRequest request, Duration timeout) {

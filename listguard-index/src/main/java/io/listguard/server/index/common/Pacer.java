@@ -11,8 +11,9 @@ import java.util.concurrent.Executor;
  * until their fixed cost has used all spare CPU (journal/254-pacing-rule.md).
  *
  * <p>Batches start when no caller has arrived for an idle timeout, which grows with the number of
- * concurrent callers and is zero for a few. They start at the latest with {@code fullCallerCount}
- * callers, or at the next multiple of {@code maxDelay}. An expedited batch waits half as long.
+ * concurrent callers and is zero for a few, unless {@link Scheduler#hasManyCallers}. They start at
+ * the latest with {@code fullCallerCount} callers, or at the next multiple of {@code maxDelay}. An
+ * expedited batch waits half as long.
  */
 public final class Pacer {
   private static final int UNPACED_CALLER_COUNT = 3;
@@ -64,7 +65,13 @@ public final class Pacer {
     return getIdleTimeoutNanos() > 0;
   }
 
+  /**
+   * On one of many nodes, a large load has few concurrent callers (journal/1104-twelve-nodes.md).
+   */
   private long getIdleTimeoutNanos() {
+    if (scheduler.hasManyCallers()) {
+      return MAX_IDLE_NANOS;
+    }
     int callerCount = Math.max(activeCallerCount, activeCallerCountAtLastStart);
     return Math.min(MAX_IDLE_NANOS, (callerCount - UNPACED_CALLER_COUNT) * IDLE_NANOS_PER_CALLER);
   }

@@ -2,10 +2,13 @@ package io.listguard.server.index.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
@@ -24,6 +27,27 @@ class PacerTest {
     }
 
     assertThat(startMillis).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void delaysOneCallerOnANodeWithManyClients() {
+    Scheduler busy =
+        Reflection.newProxy(
+            Scheduler.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("hasManyCallers")
+                    ? true
+                    : method.invoke(scheduler, arguments));
+    var busyPacer = new Pacer(busy, Duration.ofMillis(10), FULL_CALLER_COUNT);
+    var started = new AtomicBoolean();
+
+    busyPacer.recordArrival();
+    busyPacer.scheduleBatch(Runnable::run, () -> started.set(true));
+
+    scheduler.runFor(Duration.ofMillis(2));
+    assertThat(started).isFalse();
+    scheduler.runFor(Duration.ofMillis(2));
+    assertThat(started).isTrue();
   }
 
   @Test
