@@ -61,6 +61,10 @@ class BackupIT {
     try (LocalCluster old =
             describeCluster("old").setStoreNodeCount(1).set("cluster.partitions", "3").start();
         var client = ListGuardClient.builder().environment(old.getEnvironment()).build()) {
+      client.createDirectory("/frozen");
+      client.put("/frozen/f", new byte[] {1}, CreateOptions.OVERWRITE);
+      client.getHistoryClient().createSnapshot("/frozen", "s", Duration.ZERO);
+      client.delete("/frozen", DeleteMode.RECURSIVE);
       runCommand(old, "token", "revoke", "gateway");
       runCommand(old, "token", "create", "contractor", "--read", "/");
       String token = runCommand(old, "token", "create", "reader", "--read", "/").strip();
@@ -130,6 +134,7 @@ class BackupIT {
         runCommand(restored, "await-converged", "/");
         assertThat(runCommand(restored, "fsck", "/")).matches("Checked \\d+ entries.\n");
         checkFiles(reader, earlierJobCount);
+        assertThat(reader.get("/frozen/.snapshot/s/f")).containsExactly(1);
         checkRunbookTokens(restored);
       }
     }
