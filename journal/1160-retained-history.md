@@ -63,6 +63,16 @@ Not measured: `production` with or without a retention, an undelete of many sepa
 - **`PRECONDITION_FAILED` from a lookup loops forever** in the client, which takes it for a replaced file. The snapshot reader uses other codes.
 - **A restore dropped an undeleted file** whose object was still under `.listguard/history/`, because it finds sources only in the directories that it lists. It now lists those too.
 
+Each of the 17 rules in `experiments/rule-removal/history.txt` was removed once. The model's seeds noticed 11, and `RetainedHistoryTest` the other 6.
+
+| removed rule | seeds until a failure |
+| --- | --- |
+| `history-not-at-leaders`, `history-arrivals`, `history-retention-holds`, `history-undelete-replaces-nothing` | 1 |
+| `history-new-entries`, `history-empty-directory`, `history-current-object` | 4 |
+| `history-tracks-renames`, `history-snapshot-holds`, `history-oldest-descendant` | 6, 6, 7 |
+| `history-rules-in-plans` | 57, which is more than CI's 30 |
+| `history-new-directory` | over 60, so it got a test |
+
 ## What is left
 
 - A removal that follows the last backup loses its path in a restore. A small object beside it could keep that.
