@@ -57,6 +57,12 @@ Entry 1033's command took 18 s of CPU for a backup of 2 million entries. The old
 If those costs hold, 2 billion entries take 19,000, 1,600 and 190,000 core seconds. On 15 nodes of 8 cores, of which a backup uses half, that is at least 5 minutes, half a minute, and 26 minutes after the 9 of the takeover.
 **That is an extrapolation by a factor of 250, from saturated cores.** A worker also waits for the store and for commits, which these runs do not show.
 
+## Checks
+
+At bd065ba4, 150 more seeds of the comparison with an unsegmented backup and 100 of each `RestoreModelTest` passed, and the backups of data formats 1 to 5 restored.
+A run with a million entries passed with one node killed and restarted during the first backup, and another during the restore.
+Each new removal in `experiments/rule-removal/backups.txt` fails its test. Seven of them were applied together.
+
 ## What is still one process
 
 Directories of over 128,000 entries, the retained tombstones (108 million after six hours at 5,000 deletes a second, which take about 18 minutes to load), retained history, prefixes that were never imported,

@@ -1,7 +1,8 @@
 # The import's progress, and why its rows stay in partition 0
 
 **Progress was wrong.** `bench whole-bucket` with 8 million entries showed 72% done after 80 of 263 s. A table's share was divided equally among its 227 directories, and the 190 small ones, which are imported first, hold 5% of its files.
-The share is now divided by keys, and a subdirectory that needs a task counts as 4,000. Tasks of 1,000 and of 100,000 files still count alike, which evens out over many tables.
+The share is now divided by keys, and a subdirectory that needs a task counts as 4,000. Tasks of 1,000 and of 100,000 files still count alike, which should even out over many tables.
+A run with five tables then showed 54% after half of its time. The larger run was not repeated.
 
 **Where the CPU goes.** Three nodes on three saturated cores, 30 s of that run:
 
