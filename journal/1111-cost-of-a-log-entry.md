@@ -25,6 +25,8 @@ A partition with more background work than one batch takes keeps 32 ms, so its c
 A reader that needed the release of a committed background transaction used to wait for the pacing, because it joined the queued release. It now starts that batch.
 
 **The cost.** A caller that creates or deletes files one after another on a busy node now completes one in 64 ms, where it took 32. Callers that all wait still start their batch after 3 ms, and a quiet node does not wait.
+The changing directories of `production` have two such writers, and their p99 rose from about 107 to 137 ms, on different machines. Those of `partitions` need 41 ms a change in a burst, which neither 32 nor 64 ms allows.
+The delays were kept, because that profile is also short of CPU, and unpaced batches would add an entry for each change.
 
 ## Smaller entries
 
@@ -75,6 +77,8 @@ One run each of `bench nightly --profile tuning` with 1,000 creates and deletes 
 
 Both runs were saturated, the later one more so, because its compilers still took 1.07 cores against 0.63. So they say nothing about CPU time or latency.
 A run at 5 s lag on 32 vCPUs had 660 to 690 entries a second, where 400 were expected at 90 s lag. Its scans and lease grants are 18 times as frequent, and each grant expedites a batch.
+`partitions` gains no entries, because its mkdirs and renames are not delayed longer: two runs with different settings had 812 a second before and 1,051 after.
+**The full `production` profile was not run with these changes when this was written,** so neither the cores nor the 800 bytes are shown.
 
 ## What stands in the way of 300 µs for a further file
 
