@@ -17,7 +17,9 @@ The replica runs the leader's own `ShardReader`, so a write that it applies mean
 Two smaller changes went with it. The writers of a task resolve its new directory at the same moment, so equal lookups at one timestamp share a request.
 The scan of a shard of one block reads that block by its key, and then checks that no write-back has split it.
 
-**Measurements.** On 4 saturated cores, remote shard reads for each client read were 0.81 before and 0.25 after. Those runs had different mixes, so they show only the direction.
+**Measurements.** In `partitions` on 32 cores, remote shard reads fell from 15,300 a second to 4,100, beside 590 of the reconciler's new batched reads ([1131](1131-bursts.md) has both runs). That includes the globs below and other changes.
+The work moved more than it shrank: reads of the replica rose from 3.2 to 7.5% of a node's profile, and the peer loops only fell from 7.5 to 7.0%.
+A first lookup takes two reads of the header, one of the horizon and one of a block. Passing the first header on is the next step.
 
 **Tests.** Five rules are in `write-feed.txt`, and each fails its named test when removed. The test of the locks first passed without its rule: its coordinator was the leader, so the outcome that it dropped never was a message.
 

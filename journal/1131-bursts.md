@@ -31,4 +31,21 @@ The last row also leaves no room for a batch delay of 32 or 64 ms. More writers 
 
 Neither change has been timed by itself. Under a lasting overload, each step of the reconciler can now take one scan interval longer, and the first-use import of a large tree is slower on an idle cluster too.
 
+## The run afterwards
+
+One run of fcf1c9d9, at 90 s of lag, with 1 million files, a short warm-up and the profiler. It has these changes and others. Its machine was slower, so the two runs do not show a gain or a loss of CPU time.
+**`partitions` still misses nearly all its conditions.**
+
+| | e9135f9c | fcf1c9d9 |
+| --- | --- | --- |
+| index cores | 18.0 | 18.2 |
+| dropped calls | 53,678 | 35,800: 33,081 deletes, 2,719 directory changes and no create |
+| in a burst, p50 ms: listing / delete / task commit | 196 / 528 / 1,237 | 113 / 255 / 578 |
+| between bursts, p99 ms: the same | 123 / 463 / 905 | 175 / 328 / 504 |
+| p99 of queries of 1,000 / globs of 10,000 directories, ms | | 2,654 / 1,663 |
+| store LISTs a second | 2,663 | 1,677 |
+
+The batches keep their delays, because this profile is short of CPU time anyway. So the directory changes would be dropped even on a machine with CPU time to spare.
+The import of 1 million files beside the preload took 340 s in that run. How much of that was deferred scans is not known.
+
 **Not changed.** Each file of a task is written by another simulated client, so each needs a resolve: 5,000 of 31,000 calls a second. A real task is one client. Using one would lighten the benchmark.

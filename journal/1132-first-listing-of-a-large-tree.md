@@ -17,7 +17,7 @@ A profile of 50,000 imported directories on 4 warm cores gave 8.7 µs of the wor
 | 300 first readers of a table, s | 0.95, 1.22 | 1.00, 0.92, 0.98 |
 
 **Wrong guess.** That the warm profile would carry over. The real first listing follows an import, and takes 50 µs of CPU time for each directory, not 9.
-I suspected cold point reads and added the third change. That state was not profiled, so compilation and compactions are as likely.
+I suspected cold point reads and added the third change, which has not been timed. That state was not profiled, so compilation and compactions are as likely.
 
 ## Lookups of unused names
 
@@ -38,3 +38,9 @@ All four are now at the limit of 100 ms, and not safely below it. Each is the fi
 They stay at 3 in an adopted table and 8 in a shared one ([1052](1052-requests-of-a-renamed-object.md)).
 The HEAD is the only source of an object's encryption and lock, so 2.2 needs DeleteObjects for natural keys. Its body could arrive after the claim's deadline, and delete a later copy.
 A body in the same TLS record as its headers would be bounded, but not over plain HTTP or through a proxy that forwards them apart. Not built.
+
+## The first split of a directory
+
+`bench large-directory --full --workloads creates --create-rate 50000` was run for 3 s after 7 of warm-up, three times for each commit. The slowest create took 655, 697 and 623 ms at e9135f9c, and 589, 531 and 512 ms at bd065ba4.
+Each run dropped 12,000 to 17,000 of 150,000 arrivals. The target of 100 ms without a drop is missed, and nothing was changed for it.
+A split by write rate would gain little there, since one paced batch already brings 1,600 slots or more. A directory that its committer creates already split would avoid it.

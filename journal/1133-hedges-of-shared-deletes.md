@@ -21,6 +21,15 @@ Both transactions abort, and bisect for seconds. That delays every other delete 
 | after | 0 | 4.7 s |
 | after, up to 40 ms | 732, nearly all after the split | 13.6 s |
 
+| 32 vCPUs, three alternating runs of 8 s at 8 s of lag | e9135f9c | bd065ba4 |
+| --- | --- | --- |
+| p99 of the deletes at 2,500 a second, s | 13.7, 13.4, 13.2 | 3.3, 3.3, 3.4 |
+| the same at 1,000, on cold processes | 13.9, 13.5, 13.5 | 3.7, 3.8, 3.7 |
+| others' create p99 at 2,500, ms | 499, 131, 105 | 234, 153, 279 |
+
+The others' p99 has not improved. The idle p99 of these runs was 83 to 170 ms, because it covered the cluster's first 3 s, so they cannot show the required ratio of 3.
+The index took about 11 ms of CPU time for each delete, compilation and the earlier step's reconciliation included.
+
 A batch of 90 recursive deletes took as long with that wait as without, so only single files get it.
 
 ## Small partitions
