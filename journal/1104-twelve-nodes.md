@@ -39,6 +39,7 @@ So nearly every read had its own round, and every second write its own log entry
 **The trade is 2 ms for each read,** and up to 3 ms for a lone write, on a node with 100 to 200 active connections. The other two nodes had no clients, so their batches were not paced.
 
 **Not measured:** the first change on 12 nodes, and the gain of the other two. Twelve nodes on four cores were saturated with and without the ticks, at 7.5 to 9.4 segments a call, and the quiet run probably never reached them.
+Five nodes with 1,400 calls a second at one of them nearly saturated those cores too. Their CPU time was the same before and after the first change, with 5.1 to 5.3 against 4.6 to 5.2 segments a call, a p50 of 11 to 12 against 9 to 15 ms, and a p99 of 41 to 61 against 37 to 107.
 
 ## What stands in the way of 1.5 times
 
