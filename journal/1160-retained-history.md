@@ -59,11 +59,13 @@ Not measured: `production` with or without a retention, an undelete of many sepa
 - **A retained overwrite deleted a producer's write.** A rename takes along every version up to the store's latest possible date, and its caller waits until that has passed. An overwrite does not wait.
   So a direct write 1 s later went with the old file, and was deleted at its expiry. The new model did not see it, since it has no direct writers. Running the existing direct-writer seeds with a retention on `/` failed 2 of 60.
   A retained file now covers only what its removal would. Those seeds are now a range of their own.
+- **Removals were ordered by their plans' timestamps,** and a first attempt is planned at a stale one. So `rm -r` could sort before an earlier overwrite in that directory, and an undelete took the wrong one. One of 700 seeds showed it.
+  A mutation in a covered path now takes a new timestamp for that order. My first test of it passed without the fix, because that node happened to have a fresh timestamp; it now tries every pair of nodes.
 - **A split dates the import of its new shards anew.** The guard against directories that were merged at the snapshot's time read any shard, and refused 4 of 40 seeds. It now asks the first shard.
 - **`PRECONDITION_FAILED` from a lookup loops forever** in the client, which takes it for a replaced file. The snapshot reader uses other codes.
 - **A restore dropped an undeleted file** whose object was still under `.listguard/history/`, because it finds sources only in the directories that it lists. It now lists those too.
 
-Each of the 17 rules in `experiments/rule-removal/history.txt` was removed once. The model's seeds noticed 11, and `RetainedHistoryTest` the other 6.
+Each of the 18 rules in `experiments/rule-removal/history.txt` was removed once. The model's seeds noticed 11, and `RetainedHistoryTest` the other 7.
 
 | removed rule | seeds until a failure |
 | --- | --- |

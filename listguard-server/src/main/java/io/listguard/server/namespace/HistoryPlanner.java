@@ -38,6 +38,10 @@ final class HistoryPlanner {
   private final RequestId requestId;
   private final Scheduler scheduler;
   private final long timestamp;
+
+  /** Was taken after the request arrived, so it follows every acknowledged removal. */
+  private final long removalTimestamp;
+
   private HistoryTable table;
   private int replacementCount;
   private boolean hasRetainedDelete;
@@ -47,7 +51,9 @@ final class HistoryPlanner {
       Transaction transaction,
       RequestId requestId,
       Scheduler scheduler,
-      long timestamp) {
+      long timestamp,
+      long removalTimestamp) {
+    this.removalTimestamp = removalTimestamp;
     this.initialTable = table;
     this.table = table;
     this.transaction = transaction;
@@ -129,7 +135,7 @@ final class HistoryPlanner {
             .setPlacementTimeMillis(getPlacementTimeMillis(entry))
             .setRemovalTimeMillis(scheduler.currentTimeMillis())
             .setRemovalEpochSecond(removed.removal().getLatestEpochSecond())
-            .setTimestamp(timestamp)
+            .setTimestamp(removalTimestamp)
             .addAllSnapshotGenerations(holders);
     if (entry.hasFile()) {
       item.setByteCount(entry.getFile().getLength()).setFileCount(1);

@@ -146,6 +146,11 @@ public final class HistoryTable {
         && (getKeepSeconds(path, /* directory= */ false) > 0 || !findTrackers(path).isEmpty());
   }
 
+  /** Returns whether the removal of a directory at {@code path} may be retained. */
+  boolean coversSubtree(NamespacePath path) {
+    return getKeepSeconds(path, /* directory= */ true) > 0 || !findTrackers(path).isEmpty();
+  }
+
   /** Returns the deepest rule at or above {@code path}. */
   public Optional<RetentionRule> findRule(NamespacePath path) {
     return streamAncestors(rulesByPrefix, path).reduce((higher, deeper) -> deeper);

@@ -317,8 +317,18 @@ final class MutationCall {
         namespace
             .getHistory()
             .readTable(timestamp)
-            .thenApply(
-                table -> new HistoryPlanner(table, transaction, requestId, scheduler, timestamp))
+            .thenCompose(
+                table ->
+                    takeRemovalTimestamp(table, timestamp, optimistic)
+                        .thenApply(
+                            removalTimestamp ->
+                                new HistoryPlanner(
+                                    table,
+                                    transaction,
+                                    requestId,
+                                    scheduler,
+                                    timestamp,
+                                    removalTimestamp)))
             .thenCompose(
                 history ->
                     new MutationPlanner(
@@ -348,6 +358,18 @@ final class MutationCall {
             RequestException.class,
             refusal -> CompletableFuture.completedFuture(planRefusal(refusal, optimistic)))
         .thenCompose(planned -> commit(planned.transaction(), planned.result()));
+  }
+
+  /**
+   * A stale timestamp could order a directory's removal before an earlier one in that directory.
+   */
+  private CompletableFuture<Long> takeRemovalTimestamp(
+      HistoryTable table, long timestamp, boolean optimistic) {
+    return optimistic
+            && !table.isEmpty()
+            && operands.stream().anyMatch(operand -> table.coversSubtree(operand.path()))
+        ? index.takeTimestamp()
+        : CompletableFuture.completedFuture(timestamp);
   }
 
   private static void checkConclusive(RequestException refusal, boolean optimistic) {

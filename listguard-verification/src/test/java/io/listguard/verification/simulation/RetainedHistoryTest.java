@@ -120,6 +120,28 @@ class RetainedHistoryTest {
   }
 
   @Test
+  void deleteOnAnIdleNodeIsOrderedAfterAnEarlierOverwriteInItsDirectory() {
+    putFile("/w/t/f", "0");
+    world.await(history.setRetentionAsync("/w", KEEP));
+    List<ListGuardClient> clients =
+        SimulatedCluster.NODE_IDS.stream()
+            .map(nodeId -> deployment.startClient(1 + nodeId, List.of(nodeId), KEEP).api())
+            .toList();
+    for (int version = 1; version <= 90; version++) {
+      ListGuardClient writer = clients.get(version % 3);
+      ListGuardClient deleter = clients.get(version / 3 % 3);
+      String content = String.valueOf(version);
+      world.await(deleter.createDirectoryAsync("/w/" + version));
+      world.await(writer.existsAsync("/w"));
+      world.await(writer.putAsync("/w/t/f", content.getBytes(UTF_8), CreateOptions.OVERWRITE));
+      world.await(deleter.deleteAsync("/w/t", DeleteMode.RECURSIVE));
+
+      world.await(history.undeleteAsync("/w/t", "/w/t", null));
+      assertThat(readFile("/w/t/f")).isEqualTo(content);
+    }
+  }
+
+  @Test
   void expiredSnapshotFreesItsBytes() {
     putFile("/t/f", "old");
     world.await(history.createSnapshotAsync("/t", "s", KEEP));
