@@ -39,3 +39,6 @@ With four times that load, which saturated the cores, a pause took 1,035 ms for 
 every call before and after (3,000 in 3 s: 2,933 and 2,729). `FailoverTest` checks the limit of two connections. 20,000 clients and 6,000 cold Hadoop writers were not run.
 
 **Cost.** Twice the pings. A first stall of 400 to 750 ms on a node without recent slow pings now causes elections.
+
+**`verify membership` failed once on those four cores,** with three failed calls in 148,340 and no wrong answer: a put and a batch refused after 6 s, and a listing after 9 s. Up to five nodes shared the cores, no node was demoted, and
+none was wrongly taken for down at those times. That fits K49, but the earlier commit was not run for comparison.
