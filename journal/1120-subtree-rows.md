@@ -48,6 +48,8 @@ Three nodes on quiet machines of 32 cores, with 4 or 5 s of lag. The profiler ra
 | fcf1c9d9, with subtree rows, one run | 1,200 | 14.9 | 96 | 64 / 66 | all conditions met |
 | before the last repairs below, three runs of 15 s | 2,000 | 18.8, 19.2, 18.8 | 11,900 to 16,400 | 116 / 185, 79 / 111, 70 / 90 | no dropped call; `natural_keys` missed |
 
+No gain was shown in `partitions`. It took 18.0 index cores before and 18.2 at fcf1c9d9, on different machines and with different lags, and both runs dropped calls.
+
 On four cores that 150 tasks a second overload, one run each completed 75 before and 112 after.
 
 ## What failed
@@ -60,7 +62,7 @@ On four cores that 150 tasks a second overload, one run each completed 75 before
 
 ## Tests
 
-The simulation has 21 paths, and formed no subtree row in a sample of 30 seeds. `SubtreeClaimsPropertiesTest` changes jobs and restarts nodes during their claims; 400 of its seeds passed.
+The simulation has 21 paths, and formed no subtree row in a sample of 30 seeds. `SubtreeClaimsPropertiesTest` changes jobs and restarts nodes during their claims; 400 of its seeds passed. So did one run of `experiments/reproductions/review-n/held_tree_load_under_faults.py`, with five faults.
 Each of the three new rules in `experiments/rule-removal/directories.txt` fails its named test when it is removed.
 
 ## Deletes of single files
