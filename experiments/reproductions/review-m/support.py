@@ -176,13 +176,13 @@ class Cluster:
     def start_processes(self, *options, check=True):
         return self.run_command("cluster", "start", "--directory", self.directory, *options, check=check)
 
-    def replace_index(self):
+    def replace_index(self, incarnation=4711):
         """Kills every index node, empties its disk, and starts it to await a restore."""
         for name in self.index_names:
             self.stop_process(name)
             shutil.rmtree(self.directory / name / "data")
             settings_file = self.directory / name / f"{name}.properties"
-            settings_file.write_text(re.sub(r"(?m)^cluster\.incarnation=.*\n", "", settings_file.read_text()) + "cluster.incarnation=4711\n")
+            settings_file.write_text(re.sub(r"(?m)^cluster\.incarnation=.*\n", "", settings_file.read_text()) + f"cluster.incarnation={incarnation}\n")
         self.start_processes(check=False)
 
     def create_user(self, name, *rights):

@@ -22,6 +22,7 @@ import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.history.SnapshotService;
 import io.listguard.server.index.format.Table;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -232,6 +233,42 @@ class RestoreOfHistoryTest {
             sendHistory("/", HistoryRequest.newBuilder().setListRemovals(ByteString.EMPTY))
                 .getRemovalsList())
         .allMatch(item -> item.getSnapshotGenerationsCount() > 0);
+  }
+
+  /** The backup follows {@code change} at once, and nothing changes after it. */
+  private void assertSnapshotIsRestoredAfter(Runnable change) throws IOException {
+    createSnapshot("s");
+    awaitSweep();
+    change.run();
+    writeBackup();
+    restoreBackup();
+
+    assertThat(differences)
+        .as("differences after the restore")
+        .noneMatch(found -> found.kind() == Difference.Kind.REMOVED);
+    assertThat(readSnapshot("s")).isEqualTo(Map.of("a", "a", "b", "b", "empty/", ""));
+  }
+
+  @Test
+  @KnownIssue(id = "review-o 6", failure = "/w/t/.snapshot/s/")
+  void snapshotIsRestoredAfterARenameWhoseCopyWasPending() throws IOException {
+    assertSnapshotIsRestoredAfter(() -> fixture.renamePath("/w/t/a", "/w/t/renamed"));
+  }
+
+  @Test
+  @KnownIssue(id = "review-o 6", failure = "/w/t/.snapshot/s/")
+  void snapshotIsRestoredAfterADeleteWhoseCopyWasPending() throws IOException {
+    assertSnapshotIsRestoredAfter(() -> fixture.deletePath("/w/t/a"));
+  }
+
+  @Test
+  void snapshotIsRestoredAfterARenameAndADeleteThatHaveConverged() throws IOException {
+    assertSnapshotIsRestoredAfter(
+        () -> {
+          fixture.renamePath("/w/t/a", "/w/t/renamed");
+          fixture.deletePath("/w/t/b");
+          awaitSweep();
+        });
   }
 
   @Test
