@@ -220,19 +220,26 @@ final class MutationInputs {
   private CompletableFuture<Void> loadDirectory(
       IndexedDirectory parent, List<Operand> operands, boolean optimistic) {
     parents.put(parent.path(), parent);
+    // Several operands can have one name, but a slot has one condition. So a name is assumed to be
+    // absent only if no operand needs its entry.
     Set<String> names = new LinkedHashSet<>();
+    for (Operand operand : operands) {
+      if (!optimistic || !operand.usuallyAbsent()) {
+        names.add(operand.path().getName());
+      }
+    }
     synchronized (transaction) {
       transaction.requireUnmoved(parent.pathIds(), timestamp);
       for (Operand operand : operands) {
-        var key = new SlotKey(parent.getId(), operand.path().getName());
-        if (optimistic && operand.usuallyAbsent()) {
-          transaction.requireNoEntry(key);
-        } else if (!optimistic
-            || operands.size() > 2
-            || operand.needsEmptiness()
-            || !acceptCachedDirectory(key)) {
-          names.add(operand.path().getName());
+        if (!names.contains(operand.path().getName())) {
+          transaction.requireNoEntry(new SlotKey(parent.getId(), operand.path().getName()));
         }
+      }
+      if (optimistic && operands.size() <= 2) {
+        names.removeIf(
+            name ->
+                !needsEmptiness(operands, name)
+                    && acceptCachedDirectory(new SlotKey(parent.getId(), name)));
       }
     }
     if (names.isEmpty()) {
@@ -243,6 +250,11 @@ final class MutationInputs {
         .getSlots(parent.getId(), names, timestamp, timestamp)
         .thenCompose(read -> observeStore(parent, acceptSlots(parent, read), operands))
         .thenCompose(unused -> loadEmptiness(operands));
+  }
+
+  private static boolean needsEmptiness(List<Operand> operands, String name) {
+    return operands.stream()
+        .anyMatch(operand -> operand.needsEmptiness() && operand.path().getName().equals(name));
   }
 
   /** A task has resolved its directory before it renames it, which saves the commit a read. */

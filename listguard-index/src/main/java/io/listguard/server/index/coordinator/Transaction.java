@@ -1,5 +1,7 @@
 package io.listguard.server.index.coordinator;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.RequestException;
@@ -125,8 +127,15 @@ public final class Transaction {
     getSlot(slot).setExpectedVersion(version);
   }
 
+  /** This is the weakest condition, so it must not replace another one on {@code slot}. */
   public void requireNoEntry(SlotKey slot) {
-    getSlot(slot).setExpectNoEntry(true);
+    SlotUpdate.Builder update = getSlot(slot);
+    checkState(
+        !update.hasExpectedVersion() && !update.hasEmptySince(),
+        "expect_no_entry would replace the condition %s of slot %s",
+        update.getConditionCase(),
+        slot);
+    update.setExpectNoEntry(true);
   }
 
   /** The observation rule: requires that the slot has held nothing since {@code timestamp}. */
