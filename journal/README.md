@@ -269,6 +269,7 @@ The rest is grouped by mechanism.
 - [1083](1083-metadata-limit-of-staging-copies.md) A cold file with large metadata lost its fallback copy
 - [1090](1090-reads-of-recently-written-objects.md) A read waits for an object that ListGuard wrote recently
 - [1091](1091-seven-failed-seeds.md) Seven failed seeds
+- [1112](1112-ten-failed-seeds.md) Ten failed seeds with direct writers
 
 ## Bugs
 

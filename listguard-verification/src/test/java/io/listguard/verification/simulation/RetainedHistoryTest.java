@@ -27,6 +27,7 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
 import io.listguard.verification.history.History;
 import java.time.Duration;
 import java.util.Collection;
@@ -376,6 +377,36 @@ class RetainedHistoryTest {
 
     assertThat(listRemovedPaths()).isEmpty();
     assertThat(bucket.getContents()).containsEntry("shared/f", "third");
+  }
+
+  @Test
+  @KnownIssue(id = "simulation 5", failure = "the write that followed the overwrite")
+  void retainedOverwriteTakesNoLaterDirectWriteOfTheSameSecond() {
+    overwriteBetweenDirectWrites(/* retained= */ true);
+  }
+
+  @Test
+  void unretainedOverwriteTakesNoLaterDirectWriteOfTheSameSecond() {
+    overwriteBetweenDirectWrites(/* retained= */ false);
+  }
+
+  private void overwriteBetweenDirectWrites(boolean retained) {
+    bucket.putObject("shared/other", "other");
+    world.runFor(LAG.multipliedBy(2));
+    if (retained) {
+      world.await(history.setRetentionAsync("/shared", Duration.ofSeconds(30)));
+    }
+    putFile("/shared/first", "starts the upload lease");
+    bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
+    world.runFor(Duration.ofSeconds(1).minusNanos(world.nanoTime() % 1_000_000_000));
+    bucket.putObject("shared/f", "first");
+    putFile("/shared/f", "second");
+    bucket.putObject("shared/f", "third");
+    world.runFor(KEEP);
+
+    assertThat(bucket.getContents())
+        .as("the write that followed the overwrite")
+        .containsEntry("shared/f", "third");
   }
 
   @Test

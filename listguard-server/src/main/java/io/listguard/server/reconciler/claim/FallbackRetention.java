@@ -48,7 +48,7 @@ public record FallbackRetention(
     List<FallbackCopy> renamed =
         claims.stream()
             .map(claim -> claim.getWrite().getFallbackCopy())
-            .filter(copy -> copy.getCutoffEpochSecond() != 0)
+            .filter(FallbackRetention::isRenameCopy)
             .toList();
     return Futures.runAll(
             Multimaps.index(renamed, copy -> ReconcilerKeys.getParentPrefix(copy.getSourceKey()))
@@ -63,10 +63,14 @@ public record FallbackRetention(
         .thenApply(unused -> neededKeys);
   }
 
+  private static boolean isRenameCopy(FallbackCopy copy) {
+    return copy.getCutoffEpochSecond() != 0;
+  }
+
   /**
-   * Returns the staging keys of those copies of {@code sourceKeys} whose version's delete claim has
-   * not ended. Its end leaves a verified tombstone or removes the copy's row, and the key's owner
-   * is then another file.
+   * Returns the staging keys of the renames' copies of {@code sourceKeys} whose version's delete
+   * claim has not ended. Its end leaves a verified tombstone or removes the copy's row, and the
+   * key's owner is then another file.
    */
   private CompletableFuture<List<String>> findUndeleted(Set<String> sourceKeys) {
     return new RetainedTombstones(namespace.getIndex(), rowFinder)
@@ -75,6 +79,7 @@ public record FallbackRetention(
             new FallbackCopies(rowFinder).findCopies(sourceKeys),
             (tombstones, rows) ->
                 rows.values().stream()
+                    .filter(FallbackRetention::isRenameCopy)
                     .filter(
                         copy ->
                             tombstones.get(copy.getSourceKey()).stream()
