@@ -79,8 +79,7 @@ Each of the 18 rules in `experiments/rule-removal/history.txt` was removed once.
 
 - A removal that follows the last backup loses its path in a restore. A small object beside it could keep that.
 - A restore loses a snapshot one of whose files was renamed after the backup. It searches only the retained objects by content.
-- It can also lose one with no change after the backup, if copies were pending: an independent check saw that in 3 of 4 such restores, each reported. A renamed file's entry is then at neither its object's key nor its old path.
-  The backup should record each file's present path as a further candidate, and the restore should also search lost+found.
+- It also lost one with no change after the backup, if copies were pending. [1161](1161-snapshots-with-pending-copies.md) fixes that.
 - **Creation is not constant.** It reads the tree's listing to refuse merged directories, which a rename can put anywhere. A count of the merged directories in the cluster would skip that in an imported bucket.
 - Single files in a covered path lose the leader's planning. A create that replaces nothing could keep it.
 - The memory budget charges a retained delete as a delete, although its plan is a rename's, and an undelete as one operation.

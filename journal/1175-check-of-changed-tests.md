@@ -21,7 +21,7 @@ Each new test that we read has an assertion that can fail. We judged that by rea
 ## Finds
 
 [The report](../experiments/reproductions/review-o/REPORT.md) has six. None lists a removed path. Five are fixed.
-**review-o 6 is open:** a restore drops a snapshot if a rename or delete of one of its files had not been copied at the backup. A tree that always changes is always in that state.
+**review-o 6 was open at this check** ([1161](1161-snapshots-with-pending-copies.md) fixes it): a restore drops a snapshot if a rename or delete of one of its files had not been copied at the backup. A tree that always changes is always in that state.
 
 Both finds in restores are in the window between a call's reply and its copy. The tests of restored snapshots waited for convergence before each backup.
 The other four are in the Python package and `mv --replace`.

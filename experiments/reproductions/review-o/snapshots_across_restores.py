@@ -1,7 +1,7 @@
 """Snapshots are taken between random changes. The index is lost and restored twice, with more changes after each restore.
 
 Each snapshot must keep its exact content, and the live tree must equal the model. SEED selects the changes, and
-CONVERGE=0 takes each backup while copies and deletes are still pending, which can show review-o 6.
+CONVERGE=0 takes each backup while copies and deletes are still pending, which is the trigger of review-o 6.
 """
 import itertools, random
 

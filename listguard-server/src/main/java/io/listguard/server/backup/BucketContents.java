@@ -499,6 +499,11 @@ final class BucketContents {
     }
   }
 
+  /** Returns whether the new cluster may move the unreferenced object of {@code head}. */
+  boolean isMovable(ObjectHead head) throws IOException {
+    return wasWrittenByCluster(head) || wasOwned(head.summary());
+  }
+
   /** Another producer's copy of a file has its stamp, but no ownership row in a later backup. */
   boolean wasWrittenByCluster(ObjectHead head) throws IOException {
     String key = head.summary().key();

@@ -1,6 +1,10 @@
 package io.listguard.server.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.listguard.objectstore.ObjectHead;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupRequest;
@@ -14,9 +18,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
@@ -92,15 +98,66 @@ final class HistoryRestore {
     root.flushSlots();
   }
 
-  /** Follows {@link #restoreEntries}. */
+  /** Follows {@link #restoreEntries} and the ownership rows, and precedes lost+found. */
   void restoreSnapshots(Path file) throws IOException {
     if (snapshots.hasSnapshots()) {
+      snapshots.addPendingFiles(file);
+      restorePendingRemovals(file);
       BackupReader.readFile(file, page -> snapshots.restorePage(page.getRows().getSnapshotPage()));
     }
     for (TreeSnapshot lost : snapshots.listSnapshots(/* lost= */ true)) {
       String path = NamespacePath.parse(lost.getPath()).resolveSnapshot(lost.getName()) + "/";
       report.accept(new Difference(Difference.Kind.REMOVED, path, ""));
     }
+  }
+
+  /**
+   * A backup has no retained entries, so none refers to the object of a removed file whose copy was
+   * pending. If a snapshot has that file, this makes its object a removal again.
+   */
+  private void restorePendingRemovals(Path file) throws IOException {
+    Set<ObjectSummary> objects = new LinkedHashSet<>();
+    BackupReader.readFile(
+        file,
+        page ->
+            objects.addAll(
+                snapshots.findUnreferencedObjects(page.getRows().getSnapshotPage(), bucket)));
+    var tasks = new TaskRunner(connection.getExecutor());
+    for (ObjectSummary object : objects) {
+      tasks.startTask(
+          () -> {
+            retainObject(object);
+            return List.of();
+          });
+    }
+    tasks.awaitTasks();
+    root.flushSlots();
+  }
+
+  private void retainObject(ObjectSummary listed) throws IOException {
+    ObjectHead head = bucket.findHead(listed).orElse(null);
+    if (head == null || !head.summary().etag().equals(listed.etag()) || !bucket.isMovable(head)) {
+      return;
+    }
+    // The name is the same in each attempt, and differs from those of other restores.
+    String name =
+        Hashing.sha256()
+            .hashString(lostAndFoundPath + "/" + listed.key(), UTF_8)
+            .toString()
+            .substring(0, 32);
+    root.addFile(name, FileLocator.toOrphan(head));
+    bucket.markReferenced(listed.key());
+    snapshots.addRetainedObject(root.getPrefix() + name, listed);
+    String path = lostAndFoundPath + "/" + name;
+    restoredItems.add(
+        RemovedItem.newBuilder()
+            .setName(name)
+            .setPath(path)
+            .setRemovalTimeMillis(listed.lastModified().toEpochMilli())
+            .setByteCount(listed.size())
+            .setFileCount(1)
+            .build());
+    report.accept(new Difference(Difference.Kind.RETAINED, path, listed.key()));
   }
 
   private void restoreDirectory(RestoredDirectory directory, RemovedItem.Builder item)
@@ -129,7 +186,7 @@ final class HistoryRestore {
       throws IOException {
     if (!bucket.isSourceKey(object.key())) {
       directory.addFile(name, FileLocator.toFile(object));
-      snapshots.addRetainedObject(object);
+      snapshots.addRetainedObject(object.key(), object);
       item.setRemovalTimeMillis(object.lastModified().toEpochMilli());
       item.setByteCount(item.getByteCount() + object.size()).setFileCount(item.getFileCount() + 1);
     }

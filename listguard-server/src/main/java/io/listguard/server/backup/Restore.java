@@ -10,7 +10,6 @@ import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupRequest;
 import io.listguard.protocol.wire.BackupSegment;
-import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.BackupTask;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.RestoredRows;
@@ -193,9 +192,9 @@ public final class Restore {
     restoreRetainedTombstones(file);
     comparePages(file, segments, segmentTasks);
     finishDirectories();
-    history.restoreSnapshots(file);
     findShadowedObjects(bucket.getUncomparedPrefixes());
     restoreOwnedKeys(file, segments, segmentTasks);
+    history.restoreSnapshots(file);
     finishRestore();
   }
 
@@ -223,20 +222,11 @@ public final class Restore {
   /** Returns those of {@code keys} that are the natural keys of files with another object. */
   private static Set<String> selectPendingKeys(Path file, Set<String> keys) throws IOException {
     Set<String> selected = new HashSet<>();
-    Map<Long, String> prefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
-    BackupReader.readFile(
+    PendingFiles.visitFiles(
         file,
-        page -> {
-          for (BackupSlot slot : page.getSlotsList()) {
-            String key = prefixes.get(page.getDirectoryId()) + slot.getName();
-            Entry entry = slot.getEntry();
-            if (entry.hasDirectory()) {
-              prefixes.put(entry.getDirectory().getDirectoryId(), key + "/");
-            } else if (entry.hasFile()
-                && keys.contains(key)
-                && !entry.getFile().getObjectKey().equals(key)) {
-              selected.add(key);
-            }
+        (key, unused) -> {
+          if (keys.contains(key)) {
+            selected.add(key);
           }
         });
     return selected;
@@ -462,7 +452,7 @@ public final class Restore {
     if (head == null) {
       return;
     }
-    if (!bucket.wasWrittenByCluster(head) && !bucket.wasOwned(head.summary())) {
+    if (!bucket.isMovable(head)) {
       report.accept(new Difference(Difference.Kind.HIDDEN, "/" + key, key));
       return;
     }

@@ -1,7 +1,9 @@
 package io.listguard.server.backup;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupRequest;
@@ -12,24 +14,31 @@ import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.namespace.StoreView;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * Restores each snapshot for all of whose files the new index has an entry with the same length and
- * ETag: at the file's object key in the backup, at its path, or among the retained objects.
+ * ETag: at the file's object key in the backup, at its path, among the retained objects, or among
+ * the files whose copies were pending.
  */
 final class SnapshotRestore {
   private record Content(long length, String etag) {}
 
+  private record TrackedContent(String trackedPath, Content content) {}
+
   private final BackupConnection connection;
   private final Map<Long, TreeSnapshot> snapshotsByGeneration = new TreeMap<>();
   private final Map<Content, String> retainedKeysByContent = new ConcurrentHashMap<>();
+  private final Map<TrackedContent, String> pendingKeysByContent = new HashMap<>();
   private final SetMultimap<String, Long> generationsByItemName = HashMultimap.create();
   private final Set<Long> lostGenerations = new HashSet<>();
 
@@ -46,10 +55,71 @@ final class SnapshotRestore {
     return !snapshotsByGeneration.isEmpty();
   }
 
-  void addRetainedObject(ObjectSummary object) {
+  /** {@code key} is the natural key of the object's entry. */
+  void addRetainedObject(String key, ObjectSummary object) {
     if (hasSnapshots()) {
-      retainedKeysByContent.putIfAbsent(new Content(object.size(), object.etag()), object.key());
+      retainedKeysByContent.putIfAbsent(new Content(object.size(), object.etag()), key);
     }
+  }
+
+  /** Indexes the files under tracked paths whose copies were pending in the backup {@code file}. */
+  void addPendingFiles(Path file) throws IOException {
+    Set<String> trackedPaths = new HashSet<>();
+    snapshotsByGeneration
+        .values()
+        .forEach(snapshot -> trackedPaths.addAll(snapshot.getTrackedPathsList()));
+    PendingFiles.visitFiles(
+        file,
+        (key, pending) -> {
+          // A rename of an ancestor can exceed the limit, and such a path is no valid candidate.
+          if (Utf8.encodedLength(key) > ObjectStore.MAX_KEY_BYTES) {
+            return;
+          }
+          var content = new Content(pending.getLength(), pending.getEtag());
+          String path = "/" + key + "/";
+          for (int end = 0; end >= 0; end = path.indexOf('/', end + 1)) {
+            String ancestor = path.substring(0, Math.max(1, end));
+            if (trackedPaths.contains(ancestor)) {
+              pendingKeysByContent.putIfAbsent(new TrackedContent(ancestor, content), key);
+            }
+          }
+        });
+  }
+
+  /** Returns the objects of the files of {@code page} that have no entry and no retained copy. */
+  List<ObjectSummary> findUnreferencedObjects(SnapshotPage page, BucketContents bucket) {
+    List<ObjectSummary> objects = new ArrayList<>();
+    if (snapshotsByGeneration.containsKey(page.getSnapshot().getGeneration())) {
+      for (SnapshotMember member : page.getMembersList()) {
+        FileEntry file = member.getEntry().getFile();
+        ObjectSummary object = bucket.findUnreferenced(file.getObjectKey());
+        if (object != null
+            && file.getLength() > 0
+            && listContents(file).contains(new Content(object.size(), object.etag()))
+            && listContents(file).stream().noneMatch(retainedKeysByContent::containsKey)) {
+          objects.add(object);
+        }
+      }
+    }
+    return objects;
+  }
+
+  private static List<Content> listContents(FileEntry file) {
+    return List.of(
+        new Content(file.getLength(), StoreView.getObjectEtag(file)),
+        new Content(file.getLength(), file.getEtag()));
+  }
+
+  private List<String> listCandidateKeys(TreeSnapshot snapshot, String formerKey, FileEntry file) {
+    List<String> keys = new ArrayList<>(List.of(file.getObjectKey(), formerKey));
+    for (Content content : listContents(file)) {
+      Optional.ofNullable(retainedKeysByContent.get(content)).ifPresent(keys::add);
+      for (String trackedPath : snapshot.getTrackedPathsList()) {
+        Optional.ofNullable(pendingKeysByContent.get(new TrackedContent(trackedPath, content)))
+            .ifPresent(keys::add);
+      }
+    }
+    return keys;
   }
 
   /** Pages must be restored one at a time, because snapshots share their files. */
@@ -63,13 +133,8 @@ final class SnapshotRestore {
     for (SnapshotMember.Builder member : page.getMembersBuilderList()) {
       FileEntry file = member.getEntry().getFile();
       if (file.getLength() > 0) {
-        Stream.of(
-                file.getObjectKey(),
-                page.getPrefix() + member.getName(),
-                retainedKeysByContent.get(
-                    new Content(file.getLength(), StoreView.getObjectEtag(file))),
-                retainedKeysByContent.get(new Content(file.getLength(), file.getEtag())))
-            .filter(key -> key != null && StagingKeys.isNaturalKey(key))
+        listCandidateKeys(page.getSnapshot(), page.getPrefix() + member.getName(), file).stream()
+            .filter(StagingKeys::isNaturalKey)
             .distinct()
             .forEach(key -> member.addCandidatePaths("/" + key));
       }

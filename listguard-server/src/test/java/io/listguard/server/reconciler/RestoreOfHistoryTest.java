@@ -29,10 +29,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention rules and removals across a restore. */
 class RestoreOfHistoryTest {
@@ -250,15 +253,135 @@ class RestoreOfHistoryTest {
   }
 
   @Test
-  @KnownIssue(id = "review-o 6", failure = "/w/t/.snapshot/s/")
   void snapshotIsRestoredAfterARenameWhoseCopyWasPending() throws IOException {
     assertSnapshotIsRestoredAfter(() -> fixture.renamePath("/w/t/a", "/w/t/renamed"));
   }
 
   @Test
-  @KnownIssue(id = "review-o 6", failure = "/w/t/.snapshot/s/")
   void snapshotIsRestoredAfterADeleteWhoseCopyWasPending() throws IOException {
     assertSnapshotIsRestoredAfter(() -> fixture.deletePath("/w/t/a"));
+  }
+
+  @Test
+  void snapshotIsRestoredAfterADirectoryRenameWhoseCopiesWerePending() throws IOException {
+    assertSnapshotIsRestoredAfter(() -> fixture.renamePath("/w/t", "/moved"));
+    assertThat(fixture.bucket.getContents())
+        .containsAllEntriesOf(Map.of("moved/a", "a", "moved/b", "b"))
+        .doesNotContainKeys("w/t/a", "w/t/b");
+  }
+
+  @Test
+  void snapshotIsRestoredAfterAPendingDeleteOfImportedFiles() throws IOException {
+    awaitSweep();
+    fixture.bucket.putObject("w/t/imported/f", "f");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.world.runFor(LAG.multipliedBy(10));
+    createSnapshot("s");
+    awaitSweep();
+    Map<String, String> expected = readSnapshot("s");
+    assertThat(expected).containsEntry("imported/f", "f");
+    fixture.deletePath("/w/t");
+    writeBackup();
+    restoreBackup();
+
+    assertThat(differences).noneMatch(found -> found.kind() == Difference.Kind.REMOVED);
+    assertThat(readSnapshot("s")).isEqualTo(expected);
+    assertThat(fixture.listKeys()).noneMatch(key -> key.startsWith("w/t"));
+  }
+
+  @Test
+  void pendingRemovalsStayUnlistedAndAreHeldByTheirSnapshot() throws IOException {
+    assertSnapshotIsRestoredAfter(
+        () -> {
+          fixture.putFile("/w/t/a", "x");
+          fixture.deletePath("/w/t/b");
+        });
+
+    assertThat(fixture.listKeys()).containsExactly("w/", "w/t/", "w/t/a", "w/t/empty/");
+    assertThat(fixture.bucket.getContents()).containsEntry("w/t/a", "x").doesNotContainKey("w/t/b");
+    assertThat(
+            sendHistory("/", HistoryRequest.newBuilder().setListRemovals(ByteString.EMPTY))
+                .getRemovalsList())
+        .hasSize(2)
+        .allMatch(item -> item.getSnapshotGenerationsCount() == 1);
+    Difference retained =
+        differences.stream()
+            .filter(found -> found.objectKey().equals("w/t/b"))
+            .findFirst()
+            .orElseThrow();
+    undelete(retained.path(), "/w/b");
+    awaitSweep();
+    assertThat(fixture.bucket.getContents()).containsEntry("w/b", "b");
+    assertThat(readSnapshot("s")).isEqualTo(Map.of("a", "a", "b", "b", "empty/", ""));
+  }
+
+  @Test
+  void snapshotIsReportedIfAProducerReplacedTheObjectOfAPendingRemoval() throws IOException {
+    createSnapshot("s");
+    awaitSweep();
+    fixture.deletePath("/w/t/a");
+    writeBackup();
+    fixture.bucket.putObject("w/t/a", "x");
+    restoreBackup();
+
+    assertThat(differences)
+        .contains(new Difference(Difference.Kind.REMOVED, "/w/t/.snapshot/s/", ""));
+    assertThat(listRemovedPaths()).isEmpty();
+  }
+
+  /** Contents repeat, and each change follows the last by up to one lag bound. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void snapshotIsRestoredAfterRandomChangesThatHaveNotConverged(int seed) throws IOException {
+    var random = new Random(seed);
+    Map<String, String> expected = new TreeMap<>(Map.of("a", "a", "b", "b", "empty/", ""));
+    List<String> paths = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      String content = "content " + random.nextInt(6);
+      fixture.createDirectory("/w/t/d" + i);
+      fixture.putFile("/w/t/d" + i + "/f", content);
+      expected.putAll(Map.of("d" + i + "/", "", "d" + i + "/f", content));
+      paths.add("/w/t/d" + i + (random.nextBoolean() ? "/f" : ""));
+      fixture.world.runFor(LAG.multipliedBy(random.nextInt(3)));
+    }
+    createSnapshot("s");
+    for (int i = 0; i < 6; i++) {
+      fixture.world.runFor(LAG.dividedBy(4).multipliedBy(random.nextInt(5)));
+      String path = paths.remove(random.nextInt(paths.size()));
+      switch (random.nextInt(3)) {
+        case 0 -> fixture.deletePath(path);
+        case 1 -> fixture.putFile(path.endsWith("/f") ? path : path + "/f", "version " + i);
+        default -> {
+          String parent = (random.nextBoolean() ? "/w/t/r" : "/r") + i;
+          fixture.createDirectory(parent);
+          String destination = parent + (path.endsWith("/f") ? "/f" : "/d");
+          fixture.renamePath(path, destination);
+          paths.add(destination);
+        }
+      }
+    }
+    List<String> expectedKeys = fixture.listKeys();
+    writeBackup();
+    fixture.world.runFor(LAG.multipliedBy(random.nextInt(3)));
+    restoreBackup();
+
+    assertThat(differences).noneMatch(found -> found.kind() == Difference.Kind.REMOVED);
+    assertThat(readSnapshot("s")).isEqualTo(expected);
+    assertThat(fixture.listKeys())
+        .filteredOn(key -> !key.startsWith(LOST_AND_FOUND.substring(1)))
+        .isEqualTo(expectedKeys);
+  }
+
+  @Test
+  @KnownIssue(id = "review-o 7", failure = "removed paths after the restore")
+  void removalWhoseCopyWasPendingKeepsItsPath() throws IOException {
+    awaitSweep();
+    fixture.deletePath("/w/t/a");
+    writeBackup();
+    restoreBackup();
+
+    assertThat(listRemovedPaths()).as("removed paths after the restore").containsExactly("/w/t/a");
   }
 
   @Test
