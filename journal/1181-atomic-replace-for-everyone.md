@@ -14,3 +14,6 @@ So the context manager gives each data file a unique prefix, at one rename per f
 
 **A repeated merge.** The index recorded a retry token only if a mutation's first target was one of the guard's two paths. A merge moves children, so its repeat moved the next job's files, or answered `NoSuchKey`.
 A target under the removed path now counts too.
+
+**What an independent reader found** (1175). A put creates missing parents, so a job whose staging directory was deleted midway went on, and replaced the table with half of its output. A start marker now shows the deletion.
+pyarrow's directory markers counted as output. And `mv --replace x /table/` deleted the table, where a final slash means "into" in every other command; it is now refused.

@@ -27,7 +27,7 @@ At N = 10 each of 12 nodes answers about 27,000 client calls and sends 13,000 st
 | 12 | 4 | 32.8 | 66,000 to 89,000 | No dropped call. That p99 was 72 to 99 ms, and a create's 224 to 326. |
 | 12 | 5, on new processes | 65 | | **A call failed** 7 s into the load. The JIT compiler took 1.6 cores of each node, which then shed calls until their timeout. |
 | 12 | 6 | 25 in the preload | | **A call timed out in the preload.** One store machine was saturated, and lost a fifth of its time to its host. |
-| 3 | 1, on new processes | | 97,000 | **A call failed** 8 s into the load, as at N = 5. 591756b7 had only dropped calls there (901). |
+| 3 | 1, on new processes | | 97,000 | **A call failed** 8 s into the load, as at N = 5. Entry 901 had no failed call there, but its profile retries calls. |
 
 - **A node costs about 1.5 cores before any load.** Four times the load added only half. At N = 1 the nodes sent each other 43,000 requests a second: 9,700 shard reads, 7,300 leadership checks, 6,500 row reads, 6,200 operations, 5,900 appends and 4,200 timestamp rounds.
 - **Wrong guess:** that the index's CPU would end the series. At N = 4 the index machines were 45% idle. The segments include acknowledgements and the tunnel's own, and were already near the network's limit.
