@@ -63,7 +63,13 @@ class ClientFailureIT {
       ListGuardClient.builder()
           .environment(SharedCluster.CLUSTER.getEnvironment())
           .storeTimeout(Duration.ofSeconds(5))
-          .store(Reflection.newProxy(ObjectStore.class, this::delayStoreRequest))
+          .store(
+              Reflection.newProxy(
+                  ObjectStore.class,
+                  (proxy, method, arguments) ->
+                      method.getName().equals("addDefaultEncryption")
+                          ? arguments[0]
+                          : delayStoreRequest(method, arguments)))
           .build();
 
   /** The first call of a JVM starts Netty's timer, which clears a pending interrupt. */
@@ -326,8 +332,7 @@ class ClientFailureIT {
   }
 
   /** Completes {@link #storeResult} after the client has handled a successful response. */
-  private CompletableFuture<Object> delayStoreRequest(
-      Object unusedProxy, Method method, Object[] arguments) {
+  private CompletableFuture<Object> delayStoreRequest(Method method, Object[] arguments) {
     storeRequests.add(method.getName());
     storeRequested.complete(null);
     var response = new CompletableFuture<Object>();
