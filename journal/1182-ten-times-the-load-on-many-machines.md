@@ -32,3 +32,32 @@ At N = 10 each of 12 nodes answers about 27,000 client calls and sends 13,000 st
 - **A node costs about 1.5 cores before any load.** Four times the load added only half. At N = 1 the nodes sent each other 43,000 requests a second: 9,700 shard reads, 7,300 leadership checks, 6,500 row reads, 6,200 operations, 5,900 appends and 4,200 timestamp rounds.
 - **Wrong guess:** that the index's CPU would end the series. At N = 4 the index machines were 45% idle. The segments include acknowledgements and the tunnel's own, and were already near the network's limit.
 - The simulator spreads keys by hash, so its slowest machine limits all of it. N = 10 needs about 20 such machines.
+
+## With 20 store machines and entry 1104's pacing, at e0eb71e7
+
+The same shortened runs, with 30 s of lag. Started at the full rate, N = 5 and N = 10 both ended with a refused call after 7 s, as before: entry 1143's fix of the queue's order did not cure that.
+So the other runs raised the listings in three steps of 25 s, with `--listing-rate`, while the writes ran at the full rate from the start. The nodes were warm from the failed runs. The table has the last step.
+
+| 12 nodes, one run each; ranges are over the 12 generators | N = 5 | N = 10 |
+| --- | --- | --- |
+| creates a second, and as many deletes and listings | 25,000 | 50,000 |
+| index cores, of 96 | 27 | 41 |
+| first listing of 10 files, p50 / p99 ms | 15 to 31 / 57 to 133 | 29 to 62 / **171 to 1,818** |
+| p99 of a create, ms | 172 to 310 | **483 to 3,080** |
+| p99 of a commit, ms | **268** on one generator, and over 100 on all | **313 to 1,942** |
+| dropped calls | **3,737** | **10,990** |
+| change of the backlog in the three steps | -9, -2, -14% | +22, +32, -2% |
+| deleted files that had reached their key | at least 90% | **17 to 34%** |
+| wrong answers and failed calls | 0 | 0 |
+
+**Neither meets the conditions.** The steps are too short to show a level backlog, and with only 4 million files N = 10 deleted most of them before their copy, so it did less work than the real load.
+
+| a machine at N = 10, in cores | user | kernel and tunnel | idle | TCP segments/s |
+| --- | --- | --- | --- | --- |
+| index, of 8 (four sampled) | 1.6 to 3.3 | 1.8 to 2.9 | 1.7 to 4.1 | 148,000 to 231,000 |
+| store, of 4 (two sampled) | 1.0 to 1.3 | 1.2 to 1.5 | 1.1 to 1.7 | 60,000 to 105,000 |
+
+No sampled machine was saturated, and the tail differed tenfold between generators. The network alone has a p99 of up to 371 ms near its limit, so it may explain that tail, but we did not separate the two.
+We also read the earlier segment counts wrongly as a limit: the machines sent over twice as many here.
+
+**Next.** A run with 90 s of lag and enough files, which takes about 25 minutes; the same load on 3 and on 12 warm nodes; and why nodes that are 20% idle refuse calls in the first seconds of a load.

@@ -19,6 +19,7 @@ Each entry records one decision or bug, with the options that were tried and the
 | [992](992-overwrites-are-staged-or-refused.md) | Why an overwrite is staged or refused |
 | [1000](1000-few-hot-loops.md) | Why few busy threads are cheaper than many idle ones |
 | [1180](1180-profile-at-full-size.md) | Where the time goes, and how much machines differ |
+| [1182](1182-ten-times-the-load-on-many-machines.md) | What limits twelve nodes |
 
 The rest is grouped by mechanism.
 
@@ -191,6 +192,9 @@ The rest is grouped by mechanism.
 - [1082](1082-modules.md) Modules for replication, the index and Spark
 - [1084](1084-checks-at-full-size.md) The checks at full size, halfway through the redesign
 - [1085](1085-where-the-time-goes-after-hot-loops.md) Where the time goes after hot loops and slot-owned keys
+- [1180](1180-profile-at-full-size.md) The profile of the nightly cycle at full size
+- [1182](1182-ten-times-the-load-on-many-machines.md) The load factor on many machines
+- [1184](1184-checks-after-history-and-demotion.md) The checks at full size, after retained history and demotion
 
 ### Blocks and the write path
 
@@ -212,6 +216,11 @@ The rest is grouped by mechanism.
 - [1020](1020-life-of-a-small-directory.md) The life of a small directory
 - [1021](1021-group-commit.md) Small transactions share a commit
 - [1022](1022-subtrees-without-tasks.md) Small subtrees need no tasks
+- [1105](1105-cached-source-lost-its-condition.md) A cached rename source lost its condition
+- [1110](1110-final-copies.md) A final copy switches 42 s sooner
+- [1111](1111-cost-of-a-log-entry.md) A log entry costs 1.8 ms, so write half as many
+- [1120](1120-subtree-rows.md) The objects of a subtree share their rows
+- [1121](1121-placement-and-two-phase-commits.md) Placement of small directories, and the cost of their commits
 
 ### Reads
 
@@ -223,6 +232,14 @@ The rest is grouped by mechanism.
 - [1040](1040-flat-and-batched-tree-listings.md) Flat and batched listings of trees
 - [1041](1041-imports-of-small-subtrees.md) Imports of small subtrees
 - [1042](1042-huge-directories-and-gateway-pages.md) Huge directories and gateway pages
+- [1100](1100-paths-as-text.md) What a call costs at full size, and paths as text
+- [1101](1101-whole-directories.md) Lookups from whole directories
+- [1102](1102-one-follower-confirms.md) One follower confirms a timestamp
+- [1103](1103-fewer-threads.md) Fewer threads and wake-ups, without a gain
+- [1104](1104-twelve-nodes.md) Why a load costs more on twelve nodes
+- [1130](1130-progress-of-a-partition.md) One log index for a whole partition
+- [1131](1131-bursts.md) What a burst of `partitions` needs
+- [1132](1132-first-listing-of-a-large-tree.md) The first listing of a large tree, and lookups of unused names
 
 ### Existing directories
 
@@ -234,6 +251,7 @@ The rest is grouped by mechanism.
 - [1052](1052-requests-of-a-renamed-object.md) The store requests of a renamed object
 - [1053](1053-missing-objects-and-round-trips.md) Missing objects, and renames back
 - [1081](1081-existing-s3a-locations.md) `s3a://` locations go through ListGuard
+- [1133](1133-hedges-of-shared-deletes.md) Hedges of shared deletes, and deletes of small partitions
 
 ### Storage, rebuilds and backups
 
@@ -242,11 +260,24 @@ The rest is grouped by mechanism.
 - [1032](1032-table-files-of-a-large-index.md) Table files of a large index
 - [1033](1033-scheduled-backups.md) Scheduled backups, a dry run, and what stands in the way of increments
 - [1034](1034-staging-objects-beside-a-problem.md) Staging objects in a backlog that has problems
+- [1150](1150-segments.md) Backups and restores in segments
+- [1151](1151-import-progress-and-cost.md) The import's progress, and why its rows stay in partition 0
 
-### Isolation
+### Isolation and failover
 
 - [1060](1060-fair-shares.md) One greedy job slowed all others
 - [1061](1061-pins-of-single-trees.md) A slow listing pinned the history of the whole index
+- [1140](1140-failover-without-a-pile-up.md) Calls waited a second or more for a silent node
+- [1141](1141-demotion.md) A slow node kept its leaderships and clients
+- [1142](1142-shutdown-seal.md) A planned reboot stopped the groups while another node was down
+- [1143](1143-overload.md) Three times the capacity left 35% of the goodput
+
+### Undelete, snapshots and atomic replace
+
+- [1160](1160-retained-history.md) Retention and snapshots: a kept removal is a rename
+- [1161](1161-snapshots-with-pending-copies.md) A restore lost snapshots whose files were waiting for a copy
+- [1181](1181-atomic-replace-for-everyone.md) Atomic replace and append outside Hadoop
+- [1183](1183-spark-versions-and-snapshot-reads.md) Spark's private fields on untested versions, and reads beside overwrites
 
 ### Faults of ordinary use
 
@@ -270,10 +301,12 @@ The rest is grouped by mechanism.
 - [1090](1090-reads-of-recently-written-objects.md) A read waits for an object that ListGuard wrote recently
 - [1091](1091-seven-failed-seeds.md) Seven failed seeds
 - [1112](1112-ten-failed-seeds.md) Ten failed seeds with direct writers
+- [1170](1170-independent-check-of-trees-and-backups.md) An independent check of tree listings, backups and `s3a://` locations
+- [1175](1175-check-of-changed-tests.md) A check of changed tests, and of the new code that could lose data
 
 ## Bugs
 
-Each entry names the bug's ID. [README.md](../docs/known-issues.md) lists those that are open.
+Each entry names the bug's ID. [The known issues](../docs/known-issues.md) are those that are open.
 
 ### Gateway
 
