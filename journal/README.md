@@ -195,6 +195,7 @@ The rest is grouped by mechanism.
 - [1180](1180-profile-at-full-size.md) The profile of the nightly cycle at full size
 - [1182](1182-ten-times-the-load-on-many-machines.md) The load factor on many machines
 - [1184](1184-checks-after-history-and-demotion.md) The checks at full size, after retained history and demotion
+- [1185](1185-where-the-time-goes.md) The first full run that meets every condition
 
 ### Blocks and the write path
 
