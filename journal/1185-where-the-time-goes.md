@@ -22,3 +22,15 @@
 All nodes ran on one machine, so there is no tail between machines. Thread times were not taken in this run; entry 1180 has them.
 
 **What stands in the way of 2.6 cores.** Sockets and TLS are half of a client call, and there are 30,000 calls a second on 8,000 connections, so few share a packet. The reconciler still handles claims, releases and switches one file at a time, and allocation has not fallen.
+
+| three alternating short runs on one machine: 600,000 files, 5 s lag, 25 s at each rate | e9135f9c | 12efc107 |
+| --- | --- | --- |
+| index cores at 5,000 listings/s | 6.7, 6.6, 6.4 | 5.9, 6.5, 5.6 |
+| p99 of a first listing of 10,000 files at that rate, ms | 28, 27, 26 | 18, 20, 19 |
+| index cores at 30,000 | 12.0, 13.4, 12.4 | 12.1, 12.3, 11.9 |
+| runs at 30,000 within every latency limit | 2 | 2 |
+
+The medians differ by 11%, which agrees with the 8% above. The ranges overlap.
+
+**Failover at that load.** docs/performance.md has the one complete run. Six earlier ones hit our limit of 140 s before their report, so they have no verdict. Their longest reads were 1,114 to 1,349 ms after a pause, 553 after a kill,
+1,073 to 1,278 after a cut, and 1,890 to 2,914 with slow links, where a write took 10 to 12 s. One of them had not finished a 10 s phase after 20 s, which is unexplained.
