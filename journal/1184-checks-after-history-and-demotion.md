@@ -18,3 +18,5 @@
 **The violation was the one that matters most: a deleted directory came back.** In the real history, a client swapped `/a` and `/a.b/a.b` in one batch, while another deleted `/a`.
 The delete succeeded, a lookup of `/a` got `NOT_FOUND`, and then the batch succeeded too. That is entry 1105's race. It had passed CI, a reader and thousands of seeds, and took 1 seed in 100,000 or 9 minutes of real faults.
 So a change to the planner needs both long checks before it counts as done.
+
+**After the fixes,** at d0e7a763, `verify faults` found no violation on three nodes (15 minutes, 101 faults) or on five (9 minutes, 57 faults). The 100,000 seeds failed only the 8 known ones, and the 8,000 with `adopt` none.
