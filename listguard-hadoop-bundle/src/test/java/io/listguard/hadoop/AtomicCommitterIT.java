@@ -145,7 +145,7 @@ class AtomicCommitterIT {
 
   /** The committer gets the same calls as for the retry of an attempt that was declared failed. */
   @Test
-  @KnownIssue(id = "P69", failure = "files after a late speculative attempt")
+  @KnownIssue(id = "late-task-attempt", failure = "files after a late speculative attempt")
   void firstAttemptWinsOverASpeculativeOneThatStartsAfterItsCommit() throws IOException {
     writeFiles(0, 0, "first").commitTask();
     var unused = catchThrowable(writeFiles(0, 1, "speculative")::commitTask);

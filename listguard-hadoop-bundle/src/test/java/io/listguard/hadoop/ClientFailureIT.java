@@ -130,7 +130,7 @@ class ClientFailureIT {
   }
 
   @Test
-  @KnownIssue(id = "K26", failure = "stream of two parts")
+  @KnownIssue(id = "long-stream", failure = "stream of two parts")
   void streamOfTwoPartsSurvivesTheExpiryOfItsLease() {
     assertThat(catchThrowable(() -> writeWithExpiredLease(new byte[17 << 20])))
         .as("stream of two parts")

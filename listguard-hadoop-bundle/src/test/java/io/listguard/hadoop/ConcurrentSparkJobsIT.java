@@ -19,7 +19,7 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "P71", failure = "ignore_beside_killed_job failed")
+  @KnownIssue(id = "ignore-beside-staging", failure = "ignore_beside_killed_job failed")
   void ignoreSucceedsBesideTheStagingDirectoryOfAnotherJob() throws Exception {
     assertThat(getSpark3Outcomes()).contains("ignore_beside_killed_job succeeded slow/1");
   }
@@ -50,7 +50,7 @@ class ConcurrentSparkJobsIT {
 
   @Test
   @Tag("external-clients")
-  @KnownIssue(id = "clients-d 5", failure = "rejected failed []")
+  @KnownIssue(id = "metastore-rejects-partition", failure = "rejected failed []")
   void overwriteWhosePartitionTheMetastoreForbidsKeepsTheOldRows() throws Exception {
     assertThat(SparkPrograms.getSpark3Output("HiveCatalogJobs"))
         .endsWith("rejected failed [[0,a]]");

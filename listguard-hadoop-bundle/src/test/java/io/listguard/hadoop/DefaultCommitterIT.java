@@ -38,7 +38,7 @@ class DefaultCommitterIT {
   }
 
   @Test
-  @KnownIssue(id = "K13", failure = "files of a failed job")
+  @KnownIssue(id = "non-atomic-jobs", failure = "files of a failed job")
   void failedJobOfAnUnknownEnginePublishesNothing() throws IOException {
     CommitterJob job = createSubmittedJob(parent + "/table");
     job.configuration.unset(MRJobConfig.MAPREDUCE_JOB_DIR);
@@ -59,7 +59,7 @@ class DefaultCommitterIT {
   }
 
   @Test
-  @KnownIssue(id = "K38", failure = "was created while this job ran")
+  @KnownIssue(id = "default-committer-limits", failure = "was created while this job ran")
   void jobWithASideFileThatIsNamedAsADataFileCommits() throws IOException {
     CommitterJob job = createSubmittedJob(parent + "/table");
     job.setupJob().runTask(0, "part-0", parent + "/table/part-side");

@@ -17,7 +17,7 @@ class DirectorySnapshotIT {
   private static final int FILE_COUNT = 100;
 
   @Test
-  @KnownIssue(id = "review-k 2", failure = "was written during the overwrite")
+  @KnownIssue(id = "overwrite-after-direct-write", failure = "was written during the overwrite")
   void earlierWritesThatTheStoreListsLateFailNoOverwrite() throws Exception {
     String directory = UUID.randomUUID().toString();
     try (ObjectStore store =

@@ -843,7 +843,7 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "gateway 1", failure = "keys after the late delivery")
+  @KnownIssue(id = "delayed-gateway-request", failure = "keys after the late delivery")
   void requestThatAProxyDeliversLateUndoesNoRename() throws IOException {
     var headers =
         Map.of("x-amz-date", SignatureV4.TIME_FORMAT.format(Instant.now().minusSeconds(30)));
@@ -858,7 +858,7 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "s3-tests 1", failure = "content after the put that ended last")
+  @KnownIssue(id = "overlapping-puts", failure = "content after the put that ended last")
   void overlappingPutThatEndsLastWins() throws IOException {
     try (var put = startRequest("PUT", "overlapped", Map.of(), 1)) {
       putText("overlapped", "A");
@@ -870,7 +870,7 @@ class GatewayRequestsIT {
 
   /** CloudFront adds this header to its origin requests, only to trace them. */
   @Test
-  @KnownIssue(id = "K39", failure = "does not support x-amz-cf-id")
+  @KnownIssue(id = "unknown-s3-header", failure = "does not support x-amz-cf-id")
   void unknownHeaderWithoutAnEffectIsIgnored() {
     putText("traced", "content");
     assertThatCode(
@@ -882,7 +882,7 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "K17", failure = "listed storage class")
+  @KnownIssue(id = "unlistable-keys", failure = "listed storage class")
   void listingShowsTheStorageClass() {
     assertStatus(200, "PUT", "class/file", Map.of("x-amz-storage-class", "STANDARD_IA"));
     assertThat(
@@ -895,7 +895,7 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "review-a 3", failure = "status of the marker's put")
+  @KnownIssue(id = "put-during-delete", failure = "status of the marker's put")
   void markerPutSucceedsBesideItsDelete() throws IOException {
     try (var put = startRequest("PUT", "toggled/", Map.of("transfer-encoding", "chunked"), -1)) {
       deleteKey("toggled/");
@@ -905,7 +905,7 @@ class GatewayRequestsIT {
   }
 
   @Test
-  @KnownIssue(id = "K29", failure = "refusal of the store's key pair")
+  @KnownIssue(id = "loopback-store-key-pair", failure = "refusal of the store's key pair")
   void loopbackGatewayRefusesTheStoresKeyPair() throws IOException {
     S3Config store = S3Config.fromSettings(fixture.cluster().getProcess("index-0").getSettings());
     try (S3Client client = fixture.connectToGateway(store.accessKey(), store.secretKey())) {

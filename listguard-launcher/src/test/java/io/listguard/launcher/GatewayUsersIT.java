@@ -307,7 +307,7 @@ class GatewayUsersIT {
   }
 
   @Test
-  @KnownIssue(id = "review-j 1", failure = "audit line of the refused rename")
+  @KnownIssue(id = "unaudited-refusals", failure = "audit line of the refused rename")
   void auditLogIncludesARenameOfAnUnreadableSource() throws IOException {
     putObject(fixture.gateway(), "unreadable/file");
     try (S3Client user = createUser(describeUser(33, Right.RIGHT_WRITE, "/scratch"))) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownIssueExtension.class)
 public @interface KnownIssue {
-  /** The bug's ID in docs/known-issues.md. */
+  /** The bug's name in docs/known-issues.md: lowercase words joined by hyphens. */
   String id();
 
   /** Text that the message of the test's {@link AssertionError} must contain. */

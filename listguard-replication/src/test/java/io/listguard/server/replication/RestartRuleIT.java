@@ -185,7 +185,7 @@ final class RestartRuleIT {
   }
 
   @Test
-  @KnownIssue(id = "K21", failure = "replies after a reboot")
+  @KnownIssue(id = "reboot-with-node-down", failure = "replies after a reboot")
   void rebootServesWithoutTheNodeThatIsDown() throws IOException {
     cluster.killNodes(A, B);
     cluster.deleteMark(B);

@@ -86,7 +86,7 @@ final class RequestRecorderTest {
   }
 
   @Test
-  @KnownIssue(id = "tools-d 4", failure = "reply without an audit line")
+  @KnownIssue(id = "full-audit-device", failure = "reply without an audit line")
   void deleteIsNotAcknowledgedWithoutItsAuditLine(@TempDir Path directory) throws IOException {
     Files.createSymbolicLink(directory.resolve("audit-0.jsonl"), Path.of("/dev/full"));
     var request = Request.newBuilder();

@@ -275,7 +275,7 @@ class ListingServiceTest {
   }
 
   @Test
-  @KnownIssue(id = "K17", failure = "the listed objects")
+  @KnownIssue(id = "unlistable-keys", failure = "the listed objects")
   void listsKeysThatAreNotPaths() {
     List.of("old/x", "old/x/y", "old//z").forEach(key -> fixture.bucket.put(key, 1L));
 

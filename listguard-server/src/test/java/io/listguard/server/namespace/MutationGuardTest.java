@@ -194,7 +194,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K26", failure = "commit of a long stream")
+  @KnownIssue(id = "long-stream", failure = "commit of a long stream")
   void oldStreamMayCreateItsEmptiedParentAgain() {
     guard.setWrittenPath("/a/b");
     world.runFor(Duration.ofMinutes(5));
@@ -333,7 +333,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K10", failure = "page of the paused listing")
+  @KnownIssue(id = "paging-by-last-key", failure = "page of the paused listing")
   void oldPageEndIsProtectedAfterAnotherListingEndedThere() {
     PageEnd paused = recordPageEnd("", "a/b/file");
     renamePath("/a", "/output");
@@ -346,7 +346,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K10", failure = "page of the paused listing")
+  @KnownIssue(id = "paging-by-last-key", failure = "page of the paused listing")
   void oldPageEndIsProtectedAfterAnotherListingContinuedFromItByToken() {
     PageEnd paused = recordPageEnd("", "a/b/file");
     world.runFor(Duration.ofMinutes(3));
@@ -359,7 +359,7 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K10", failure = "page after a lost reply")
+  @KnownIssue(id = "paging-by-last-key", failure = "page after a lost reply")
   void pageEndIsProtectedAfterTheReplyToItsTokenWasLost() {
     PageEnd end = recordPageEnd("", "a/b/file");
     continuePage(end);
@@ -442,7 +442,9 @@ class MutationGuardTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K10 (b)", failure = "page in a directory that the batch did not change")
+  @KnownIssue(
+      id = "paging-after-large-batch",
+      failure = "page in a directory that the batch did not change")
   void largeBatchCrossesNoPageEndInASiblingDirectory() {
     PageEnd end = recordPageEnd("a/b/", "a/b/file");
     logLargeBatch("a/");

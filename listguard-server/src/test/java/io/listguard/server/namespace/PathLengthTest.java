@@ -34,7 +34,7 @@ class PathLengthTest extends NamespaceFixture<Services> {
   }
 
   @Test
-  @KnownIssue(id = "K35", failure = REFUSAL)
+  @KnownIssue(id = "key-too-long", failure = REFUSAL)
   void renameOfALargeTreeByOneByteIsRefused() {
     assertLongKeyIsFoundBeside(300);
   }

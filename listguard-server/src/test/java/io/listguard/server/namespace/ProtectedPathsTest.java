@@ -135,7 +135,7 @@ class ProtectedPathsTest {
   }
 
   @Test
-  @KnownIssue(id = "K31", failure = "the delete of the only child")
+  @KnownIssue(id = "protected-children", failure = "the delete of the only child")
   void deleteOfEveryChildIsRefused() {
     var cluster = new Cluster(1);
     cluster.createDirectory("/a/table/day");

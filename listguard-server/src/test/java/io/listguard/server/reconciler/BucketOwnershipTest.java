@@ -269,7 +269,7 @@ class BucketOwnershipTest {
   }
 
   @Test
-  @KnownIssue(id = "K6", failure = "the owner's check")
+  @KnownIssue(id = "second-cluster", failure = "the owner's check")
   void aLatecomerDoesNotReplaceAnIdleOwner() {
     startOwner(Map.of());
 
@@ -291,7 +291,7 @@ class BucketOwnershipTest {
   }
 
   @Test
-  @KnownIssue(id = "K18", failure = "the check after a long store outage")
+  @KnownIssue(id = "store-outage", failure = "the check after a long store outage")
   void aLongStoreOutageDoesNotStopService() {
     var owner = startOwner(Map.of());
     fixture.disconnectedIncarnation = INCARNATION;

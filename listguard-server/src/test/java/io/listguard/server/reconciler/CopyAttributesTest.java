@@ -417,7 +417,7 @@ class CopyAttributesTest {
   }
 
   @Test
-  @KnownIssue(id = "K25", failure = "a copy would lose any encryption context")
+  @KnownIssue(id = "blocked-copy", failure = "a copy would lose any encryption context")
   void renamedKmsObjectWithoutAContextConverges() {
     putDirectly("source", "content", METADATA);
 

@@ -110,7 +110,7 @@ class DirectWriteLossTest {
   }
 
   @Test
-  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
+  @KnownIssue(id = "write-beside-reconciler", failure = DIRECT_WRITE)
   void newObjectThatNoRequestShowsIsNotOverwritten() {
     writeBeforeCopy();
   }
@@ -177,7 +177,7 @@ class DirectWriteLossTest {
   }
 
   @Test
-  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
+  @KnownIssue(id = "write-beside-reconciler", failure = DIRECT_WRITE)
   void rewriteThatNoRequestShowsSurvivesARename() {
     rewriteAfterRename();
   }
@@ -189,7 +189,7 @@ class DirectWriteLossTest {
   }
 
   @Test
-  @KnownIssue(id = "K1", failure = DIRECT_WRITE)
+  @KnownIssue(id = "write-beside-reconciler", failure = DIRECT_WRITE)
   void rewriteThatNoRequestShowsSurvivesARecursiveDelete() {
     rewriteAfterRecursiveDelete();
   }
@@ -226,7 +226,7 @@ class DirectWriteLossTest {
   }
 
   @Test
-  @KnownIssue(id = "P28", failure = DIRECT_WRITE)
+  @KnownIssue(id = "overwrite-during-delete", failure = DIRECT_WRITE)
   void concurrentOverwriteThatNoRequestShowsSurvivesTheDelete() {
     overwriteBeforeDelete(Duration.ZERO);
   }
@@ -265,7 +265,7 @@ class DirectWriteLossTest {
   }
 
   @Test
-  @KnownIssue(id = "review-b 1", failure = "the bytes that open readers need")
+  @KnownIssue(id = "open-file-without-copy", failure = "the bytes that open readers need")
   void fileWhoseCopyIsRefusedKeepsTheDeleteGrace() {
     bucket.putObject("d/f", "open");
     fixture.world.runFor(LAG.multipliedBy(2));

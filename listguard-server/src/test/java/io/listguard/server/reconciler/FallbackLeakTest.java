@@ -20,13 +20,13 @@ class FallbackLeakTest {
   }
 
   @Test
-  @KnownIssue(id = "K60", failure = "staging objects of the deleted file")
+  @KnownIssue(id = "leaked-fallback-copies", failure = "staging objects of the deleted file")
   void aRewriteBetweenThreeRenamesLeavesNoFallbackCopy() {
     checkWriteBetweenThreeRenames("same");
   }
 
   @Test
-  @KnownIssue(id = "K60", failure = "staging objects of the deleted file")
+  @KnownIssue(id = "leaked-fallback-copies", failure = "staging objects of the deleted file")
   void anOverwriteBetweenThreeRenamesLeavesNoFallbackCopy() {
     checkWriteBetweenThreeRenames("other");
   }

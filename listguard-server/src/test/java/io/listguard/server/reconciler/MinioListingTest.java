@@ -124,7 +124,7 @@ class MinioListingTest {
 
   /** The object stands for the old versions of a deleted file, which have the same effect. */
   @Test
-  @KnownIssue(id = "K25", failure = "the problems that stop convergence")
+  @KnownIssue(id = "blocked-copy", failure = "the problems that stop convergence")
   void fileUnderAnObjectThatStaysConverges() {
     ReconcilerFixture fixture = startCluster();
     fixture.createDirectory("/d");

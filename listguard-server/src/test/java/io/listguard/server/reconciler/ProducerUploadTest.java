@@ -26,7 +26,7 @@ class ProducerUploadTest {
   }
 
   @Test
-  @KnownIssue(id = "K4", failure = "the object of the upload")
+  @KnownIssue(id = "spanning-multipart-upload", failure = "the object of the upload")
   void uploadThatIsDatedAtItsStartSurvives() {
     bucket.setQuirks("upload-start-date");
     assertThat(completeUploadAfterDelete()).as("the object of the upload").hasSize(1);

@@ -187,7 +187,9 @@ class RestoreOfAccessRulesTest {
   }
 
   @Test
-  @KnownIssue(id = "K30", failure = "the request of a token that an earlier release revoked")
+  @KnownIssue(
+      id = "revoked-initial-admin",
+      failure = "the request of a token that an earlier release revoked")
   void anInitialAdminThatAnEarlierReleaseRevokedIsRefusedBeforeTheRestore() {
     fixture.disconnectedIncarnation = ReconcilerFixture.INCARNATION;
     revokeInIndex("initial-admin");

@@ -374,7 +374,7 @@ class RestoreOfHistoryTest {
   }
 
   @Test
-  @KnownIssue(id = "review-o 7", failure = "removed paths after the restore")
+  @KnownIssue(id = "restore-of-pending-retention", failure = "removed paths after the restore")
   void removalWhoseCopyWasPendingKeepsItsPath() throws IOException {
     awaitSweep();
     fixture.deletePath("/w/t/a");

@@ -203,7 +203,7 @@ class RestoreOfPendingCopiesTest {
   }
 
   @Test
-  @KnownIssue(id = "review-l 1", failure = "keys after the restore")
+  @KnownIssue(id = "restore-omits-returned-file", failure = "keys after the restore")
   void returnedFileIsRestoredAfterADeleteOfItsKeyInBetween() throws IOException {
     renameAwayAndBack("/a/f", () -> fixture.bucket.deleteObject("a/f"));
 

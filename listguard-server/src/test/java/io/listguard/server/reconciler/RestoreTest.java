@@ -726,7 +726,7 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
-  @KnownIssue(id = "review-d 7", failure = "LIST requests of the restore")
+  @KnownIssue(id = "slow-restore-without-import", failure = "LIST requests of the restore")
   void aRestoreDoesNotWaitForAListingOfEveryUntouchedDirectory() throws IOException {
     createFiles();
     int directoryCount = 1000;
@@ -871,7 +871,7 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
-  @KnownIssue(id = "K14", failure = "keys after the restore")
+  @KnownIssue(id = "restore-undoes-later-calls", failure = "keys after the restore")
   void aDeleteThatFollowsTheBackupSurvivesTheRestore() throws IOException {
     createFiles();
     Path file = writeBackup("backup");
@@ -907,7 +907,7 @@ class RestoreTest extends RandomWorkloadTestBase {
   }
 
   @Test
-  @KnownIssue(id = "tools-d 1", failure = "keys after the restore")
+  @KnownIssue(id = "restore-omits-earlier-write", failure = "keys after the restore")
   void aRestoreListsTheUncopiedEarlierWriteOfARenamedDirectory() throws IOException {
     createFiles();
     fixture.bucket.getControl().configure(Map.of("simulator.lag-mode", "worst-case"));

@@ -27,7 +27,7 @@ class StoreLimitsTest {
   private final TestBucket bucket = fixture.bucket;
 
   @Test
-  @KnownIssue(id = "K15", failure = "the listing after the retention")
+  @KnownIssue(id = "lag-beyond-tombstone-retention", failure = "the listing after the retention")
   void deletedFileStaysHiddenAtAnyLag() {
     List<ObjectSummary> deleted = bucket.getControl().listTruth("d/f");
     fixture.deletePath("/d/f");
@@ -37,7 +37,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K25", failure = PROBLEMS)
+  @KnownIssue(id = "blocked-copy", failure = PROBLEMS)
   void renamedArchivedObjectConverges() {
     bucket.getControl().configure(Map.of(SimulatorSettings.ARCHIVE_CLASSES.key(), "GLACIER"));
     bucket.putObject(
@@ -50,7 +50,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K25", failure = PROBLEMS)
+  @KnownIssue(id = "blocked-copy", failure = PROBLEMS)
   void overwriteThatFollowsADirectWriteAtOnceConverges() {
     bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     fixture.world.runFor(LAG.multipliedBy(3));
@@ -66,7 +66,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K35", failure = PROBLEMS)
+  @KnownIssue(id = "key-too-long", failure = PROBLEMS)
   void unlistedKeyThatARenameMakesTooLongConverges() {
     bucket.putObject("d/" + "f".repeat(600), "content");
     assertLengtheningRenameConverges();
@@ -92,7 +92,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 4", failure = "the write under the old path")
+  @KnownIssue(id = "blocked-rename-hides-writes", failure = "the write under the old path")
   void blockedRenameHidesNoLaterWriteUnderTheNameOfADeletedFile() {
     renameArchivedObject("d/archived");
     fixture.putFile("/d", "content");
@@ -105,7 +105,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 4", failure = "the write at the blocked key")
+  @KnownIssue(id = "blocked-rename-hides-writes", failure = "the write at the blocked key")
   void blockedRenameHidesNoLaterWriteAtTheKeyOfItsBlockedFile() {
     renameArchivedObject("d/archived");
     // Whether an earlier write is hidden depends on the seed.
@@ -169,7 +169,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K41", failure = "the lag violations")
+  @KnownIssue(id = "false-lag-alarm", failure = "the lag violations")
   void directDeleteOfAnUnverifiedCopyRaisesNoLagAlarm() {
     fixture.putFile("/d/new", "content");
     fixture.world.runUntil(
@@ -180,7 +180,7 @@ class StoreLimitsTest {
   }
 
   @Test
-  @KnownIssue(id = "K9", failure = "the content of the newer file")
+  @KnownIssue(id = "delayed-store-request", failure = "the content of the newer file")
   void deleteThatIsAppliedAfterTheLongestRequestSparesANewerFile() {
     bucket.setCallListener(
         (method, arguments) ->

@@ -351,7 +351,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  @KnownIssue(id = "hidden-earlier-write", failure = "the earlier write")
   void earlierWriteFollowsTenRenames() {
     bucket.putObject("staging/day/0/direct", "second job");
     world.await(client.createDirectoriesAsync("/staging/day/0"));
@@ -363,7 +363,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  @KnownIssue(id = "hidden-earlier-write", failure = "the earlier write")
   void earlierWriteInASubdirectoryOfATemporaryDirectoryIsListed() {
     bucket.putObject("staging/day/_temporary/task/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
@@ -372,7 +372,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier marker")
+  @KnownIssue(id = "hidden-earlier-write", failure = "the earlier marker")
   void newDirectoryHidesNoEarlierMarker() {
     bucket.putObject("staging/day/hour/", "");
     world.await(client.createDirectoryAsync("/staging/day"));
@@ -396,7 +396,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  @KnownIssue(id = "hidden-earlier-write", failure = "the earlier write")
   void earlierWriteFollowsARenameAboveManyImports() {
     bucket.putObject("new/0/direct", "second job");
     renameAboveManyImports();
@@ -418,7 +418,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (c)", failure = "the earlier write")
+  @KnownIssue(id = "hidden-earlier-write", failure = "the earlier write")
   void deleteInAnotherDirectoryOfItsLaterPathHidesNoEarlierWrite() {
     world.await(client.createDirectoriesAsync("/output/hour"));
     bucket.putObject("new/hour/direct", "second job");
@@ -431,7 +431,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "K11 (d)", failure = "the overwritten earlier write")
+  @KnownIssue(id = "overwritten-earlier-write", failure = "the overwritten earlier write")
   void earlierWriteThatIsOverwrittenBeforeItsImportIsListed() {
     bucket.putObject("staging/day/direct", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));
@@ -507,7 +507,7 @@ class AdjacentDirectWriteTest {
   }
 
   @Test
-  @KnownIssue(id = "review-c 2", failure = "files one lag bound after the delete")
+  @KnownIssue(id = "deleted-earlier-write", failure = "files one lag bound after the delete")
   void earlierWriteLeavesTheListingsWithTheStoresLag() {
     bucket.putObject("staging/day/attempt", "second job");
     world.await(client.createDirectoryAsync("/staging/day"));

@@ -188,7 +188,7 @@ class FallbackCopyTest {
 
   /** The store answers as in {@link #renamedFileSurvivesAnOverwriteOfItsOldKey}. */
   @Test
-  @KnownIssue(id = "core-c 4", failure = CONTENTS)
+  @KnownIssue(id = "deleted-object-follows-rename", failure = CONTENTS)
   void objectThatWasDeletedBeforeTheRenameStaysDeletedAfterARewrite() {
     setLag(LAG);
     bucket.deleteObject("staging/day/part");
@@ -200,7 +200,7 @@ class FallbackCopyTest {
   }
 
   @Test
-  @KnownIssue(id = "K3", failure = CONTENTS)
+  @KnownIssue(id = "old-key-reuse", failure = CONTENTS)
   void fileOfAMergedDirectorySurvivesAnEarlyDeleteOfItsOldKey() {
     renamePath("/staging", "/output");
     bucket.deleteObject("staging/day/part");
@@ -209,7 +209,7 @@ class FallbackCopyTest {
   }
 
   @Test
-  @KnownIssue(id = "K3", failure = CONTENTS)
+  @KnownIssue(id = "old-key-reuse", failure = CONTENTS)
   void versionThatNoRequestShowsSurvivesAnOverwriteOfItsOldKey() {
     setLag(LAG);
     bucket.putObject("staging/day/part", "second job");
@@ -443,7 +443,7 @@ class FallbackCopyTest {
 
   /** The producer's write has the file's key, and G9 forbids its removal. */
   @Test
-  @KnownIssue(id = "K25", failure = "the staging objects")
+  @KnownIssue(id = "blocked-copy", failure = "the staging objects")
   void returnedFileLeavesItsStagingKeyAfterAWriteInBetween() {
     renameAwayAndBack("/staging/day/part", () -> changeOldKey(/* overwritten= */ true));
     world.runFor(LAG.multipliedBy(40));
@@ -570,7 +570,7 @@ class FallbackCopyTest {
   }
 
   @Test
-  @KnownIssue(id = "review-l 2", failure = "bytes after five rollbacks")
+  @KnownIssue(id = "five-rename-round-trips", failure = "bytes after five rollbacks")
   void overwriteBeforeFourMoreRollbacksOfItsDirectoryIsFollowed() {
     assertThat(readAfterRollbacksOfTheDirectory(4, /* writesWhileAway= */ false))
         .as("bytes after five rollbacks")
@@ -674,7 +674,7 @@ class FallbackCopyTest {
   }
 
   @Test
-  @KnownIssue(id = "P79", failure = "metadata after the rewrite")
+  @KnownIssue(id = "attributes-of-identical-rewrite", failure = "metadata after the rewrite")
   void clientsFileShowsTheAttributesOfADirectRewriteOfItsBytes() {
     world.await(
         client.putAsync("/staging/day/part", "first".getBytes(UTF_8), CreateOptions.OVERWRITE));

@@ -110,7 +110,7 @@ class MissingObjectTest {
   }
 
   @Test
-  @KnownIssue(id = "review-n 4", failure = "read of the lagging object")
+  @KnownIssue(id = "imported-object-lags", failure = "read of the lagging object")
   void readWaitsForARecentImportedObjectThatIsAbsentPastTheLagBound() {
     importFiles("a");
     deleteObjects("a");
@@ -125,7 +125,7 @@ class MissingObjectTest {
   }
 
   @Test
-  @KnownIssue(id = "K50", failure = "duration of the failing read")
+  @KnownIssue(id = "expired-object-listed", failure = "duration of the failing read")
   void readOfARecentCopyThatWasDeletedFailsAtOnce() {
     writeFileAndDeleteItsCopy(LAG.multipliedBy(10));
 
@@ -173,7 +173,7 @@ class MissingObjectTest {
   }
 
   @Test
-  @KnownIssue(id = "K50", failure = "listing without a read")
+  @KnownIssue(id = "expired-object-listed", failure = "listing without a read")
   void expiredFileLeavesTheListingsWithoutARead() {
     importFiles("a", "b");
     deleteObjects("a");
@@ -192,7 +192,7 @@ class MissingObjectTest {
   }
 
   @Test
-  @KnownIssue(id = "K50", failure = "listing after a rename")
+  @KnownIssue(id = "expired-object-listed", failure = "listing after a rename")
   void expiredFileThatIsRenamedLeavesTheListings() {
     importFiles("a");
     deleteObjects("a");
@@ -204,7 +204,7 @@ class MissingObjectTest {
   }
 
   @Test
-  @KnownIssue(id = "K50", failure = "duration of the failing read")
+  @KnownIssue(id = "expired-object-listed", failure = "duration of the failing read")
   void readOfAMissingStagingObjectFailsAtOnceAfterTheLagBound() {
     writeFileAndDeleteItsStagingObject();
     world.runFor(LAG.multipliedBy(2));

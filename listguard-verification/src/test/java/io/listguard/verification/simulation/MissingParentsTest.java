@@ -69,7 +69,9 @@ class MissingParentsTest {
   }
 
   @Test
-  @KnownIssue(id = "review-m 4", failure = "the keys that a killed gateway leaves")
+  @KnownIssue(
+      id = "killed-gateway-leaves-marker",
+      failure = "the keys that a killed gateway leaves")
   void killedGatewayLeavesNoEmptiedParent() {
     Set<List<String>> results = new HashSet<>();
     boolean answered = false;

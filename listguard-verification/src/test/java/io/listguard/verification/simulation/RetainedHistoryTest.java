@@ -380,7 +380,9 @@ class RetainedHistoryTest {
   }
 
   @Test
-  @KnownIssue(id = "simulation 5", failure = "the write that followed the overwrite")
+  @KnownIssue(
+      id = "retention-expiry-deletes-write",
+      failure = "the write that followed the overwrite")
   void retainedOverwriteTakesNoLaterDirectWriteOfTheSameSecond() {
     overwriteBetweenDirectWrites(/* retained= */ true);
   }

@@ -51,7 +51,9 @@ class LockTimeoutTest {
   }
 
   @Test
-  @KnownIssue(id = "K23", failure = "commit of a coordinator that is silent in every attempt")
+  @KnownIssue(
+      id = "silent-coordinator",
+      failure = "commit of a coordinator that is silent in every attempt")
   void coordinatorThatIsSilentInEveryAttemptCommitsItsRetry() {
     assertThat(catchThrowable(this::putInTwoPartitions))
         .as("commit of a coordinator that is silent in every attempt")
