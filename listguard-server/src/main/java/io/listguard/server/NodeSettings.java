@@ -101,7 +101,7 @@ public final class NodeSettings {
           2048,
           1,
           1_000_000,
-          "The number of entries and tombstones above which a directory splits.");
+          "The number of entries and tombstones above which a directory splits. Half as many creates within 100 ms split it too.");
   public static final Setting<Integer> BLOCK_SLOT_COUNT =
       Setting.ofInt(
           "index.block-slots",

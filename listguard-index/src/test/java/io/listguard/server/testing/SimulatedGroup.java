@@ -74,7 +74,7 @@ public final class SimulatedGroup {
     return followerRows;
   }
 
-  @Nullable SimulatedProcess getLeader() {
+  public @Nullable SimulatedProcess getLeader() {
     return current == null || current.end.isDone() ? null : current.process;
   }
 

@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.listguard.server.testing.NamespaceFixture.CONFLICT_TIMEOUT;
 import static io.listguard.server.testing.NamespaceFixture.PRINCIPAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -12,12 +13,11 @@ import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.CreateFile;
 import io.listguard.protocol.wire.Delete;
 import io.listguard.protocol.wire.ErrorCode;
-import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.MutationRequest;
-import io.listguard.protocol.wire.Target;
 import io.listguard.protocol.wire.UploadLease;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
+import io.listguard.server.index.format.Layout;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.Conflict;
 import io.listguard.server.index.proto.PartitionRequest;
@@ -28,7 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,34 +153,9 @@ class LeaderPlanningTest {
 
   @Test
   void aCreateFromBeforeASplitIsStillAnOperation() {
-    long timestamp = fixture.awaitCall(node -> node.namespace().getIndex().takeTimestamp());
-    Target first = fixture.resolveTarget("/d/f");
     peerRequests.clear();
 
-    fixture.world.await(
-        Futures.runAll(
-            IntStream.range(0, 40 * SPLIT_THRESHOLD).boxed().toList(),
-            number -> {
-              var request = MutationRequest.newBuilder();
-              request.getRequestIdBuilder().setTimestamp(timestamp).setRandomLow(number);
-              request
-                  .getCreateFileBuilder()
-                  .setTarget(first.toBuilder().setPath("/d/f" + number))
-                  .setFile(FileEntry.getDefaultInstance());
-              return fixture
-                  .world
-                  .sleep(Duration.ofMillis(number))
-                  .thenCompose(
-                      unused ->
-                          fixture.callWithRetries(
-                              node ->
-                                  node.namespace()
-                                      .mutate(
-                                          request.build(),
-                                          PRINCIPAL,
-                                          /* fromGateway= */ false,
-                                          CONFLICT_TIMEOUT)));
-            }));
+    ConcurrentCreates.createFiles(fixture, "/d/f", 40 * SPLIT_THRESHOLD, Duration.ofMillis(1));
 
     assertThat(peerRequests)
         .anyMatch(request -> request.getOperation().getEpoch() != 0)
@@ -200,21 +175,53 @@ class LeaderPlanningTest {
     assertThat(sendToFirstShard(applied).hasHeader()).isFalse();
   }
 
+  @Test
+  void anOperationThatWaitedForASplitGetsItsHeaderOnlyWithoutAResult() {
+    SlotOperation applied = prepareCreate();
+    assertThat(applyOperation(applied)).isEmpty();
+    SlotOperation.Builder unapplied = applied.toBuilder();
+    unapplied.getRequestBuilder().getRequestIdBuilder().setRandomHigh(2);
+    Index leader = getFirstShardLeader(applied.getDirectoryId());
+
+    leader.getSplitter().requestSplit(applied.getDirectoryId(), /* slotCount= */ 2);
+    List<Conflict> conflicts =
+        fixture.world.await(
+            Futures.mapAll(
+                List.of(unapplied.build(), applied),
+                operation -> sendToFirstShard(leader, operation)));
+
+    assertThat(conflicts).map(Conflict::hasHeader).containsExactly(true, false);
+  }
+
+  private Index getFirstShardLeader(long directoryId) {
+    int partition =
+        Layout.createUnsplit(directoryId, SimulatedCluster.PARTITION_COUNT).getShardPartition(0);
+    return SimulatedCluster.NODE_IDS.stream()
+        .map(fixture.cluster::getNode)
+        .filter(
+            node -> node.process() == fixture.cluster.getGroups().get(partition + 1).getLeader())
+        .collect(onlyElement())
+        .services()
+        .namespace()
+        .getIndex();
+  }
+
   private Conflict sendToFirstShard(SlotOperation operation) {
-    return fixture.awaitCall(
-        node -> {
-          Index index = node.namespace().getIndex();
-          return Futures.recover(
-              index
-                  .applyOperation(
-                      index.getLayout(operation.getDirectoryId()).getShardPartition(0), operation)
-                  .<Conflict>thenApply(
-                      response -> {
-                        throw new AssertionError("The operation was applied");
-                      }),
-              ConflictException.class,
-              conflict -> completedFuture(conflict.getConflict()));
-        });
+    return fixture.awaitCall(node -> sendToFirstShard(node.namespace().getIndex(), operation));
+  }
+
+  private static CompletableFuture<Conflict> sendToFirstShard(
+      Index index, SlotOperation operation) {
+    return Futures.recover(
+        index
+            .applyOperation(
+                index.getLayout(operation.getDirectoryId()).getShardPartition(0), operation)
+            .<Conflict>thenApply(
+                response -> {
+                  throw new AssertionError("The operation was applied");
+                }),
+        ConflictException.class,
+        conflict -> completedFuture(conflict.getConflict()));
   }
 
   /** Returns a create with a new name, key and request id, which another node prepared. */

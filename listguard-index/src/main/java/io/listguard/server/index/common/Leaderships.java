@@ -3,6 +3,7 @@ package io.listguard.server.index.common;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.replication.Leadership;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,5 +25,25 @@ public final class Leaderships {
     return new RequestException(
         ErrorCode.OUTCOME_UNKNOWN,
         "Group " + leadership.getGroupId() + " lost its leader during a write");
+  }
+
+  /** Returns the result of {@code read}, unless {@code leadership} ends before or during it. */
+  public static <T> T readWhileLeader(Leadership leadership, Supplier<T> read) {
+    checkLeadership(leadership);
+    T result;
+    try {
+      result = read.get();
+    } catch (RuntimeException e) {
+      checkLeadership(leadership);
+      throw e;
+    }
+    checkLeadership(leadership);
+    return result;
+  }
+
+  private static void checkLeadership(Leadership leadership) {
+    if (leadership.getEnd().isDone()) {
+      throw new NotLeaderException();
+    }
   }
 }

@@ -19,12 +19,14 @@ import io.listguard.server.index.proto.Update;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Splits a directory by name hash, in one transaction, while it is in use.
@@ -35,8 +37,10 @@ import java.util.function.Predicate;
  * split.
  */
 public final class DirectorySplitter {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectorySplitter.class);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final Scheduler scheduler;
   private final TransactionConfig config;
@@ -44,7 +48,7 @@ public final class DirectorySplitter {
   private final Committer committer;
   private final DirectoryReader reader;
   private final int shardCount;
-  private final Set<Long> activeDirectoryIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, CompletableFuture<Void>> decisions = new ConcurrentHashMap<>();
 
   DirectorySplitter(
       Scheduler scheduler,
@@ -64,18 +68,37 @@ public final class DirectorySplitter {
     return config.splitThreshold();
   }
 
-  /** Starts a split unless one is running. After a failure, the next write requests it again. */
-  public void requestSplit(long directoryId) {
-    Periodic.ignoreResult(splitUnlessRunning(directoryId));
+  /**
+   * Starts the split of a directory with about {@code slotCount} slots, unless one is running.
+   * After a failure, the next write above the threshold requests it again.
+   */
+  public void requestSplit(long directoryId, long slotCount) {
+    Periodic.ignoreResult(runUnlessRunning(directoryId, () -> split(directoryId, slotCount)));
+  }
+
+  /** Completes when the split that this node runs, if any, has committed or failed. */
+  public CompletableFuture<Void> awaitDecision(long directoryId) {
+    return decisions.getOrDefault(directoryId, DONE);
   }
 
   CompletableFuture<Void> splitUnlessRunning(long directoryId) {
-    if (shardCount == 1 || !activeDirectoryIds.add(directoryId)) {
-      return CompletableFuture.completedFuture(null);
+    return runUnlessRunning(
+        directoryId,
+        () -> countSlots(directoryId).thenCompose(slotCount -> split(directoryId, slotCount)));
+  }
+
+  private CompletableFuture<Void> runUnlessRunning(
+      long directoryId, Supplier<CompletableFuture<Long>> split) {
+    var decision = new CompletableFuture<Void>();
+    if (shardCount == 1 || decisions.putIfAbsent(directoryId, decision) != null) {
+      return DONE;
     }
-    return Futures.call(() -> countSlots(directoryId))
-        .thenCompose(slotCount -> split(directoryId, slotCount))
-        .whenComplete((timestamp, failure) -> activeDirectoryIds.remove(directoryId))
+    return Futures.call(split)
+        .whenComplete(
+            (timestamp, failure) -> {
+              decisions.remove(directoryId);
+              decision.complete(null);
+            })
         .thenRun(() -> {});
   }
 
@@ -88,6 +111,7 @@ public final class DirectorySplitter {
 
   /** {@code slotCount} extends the timeout of the lock, which must outlast the scan. */
   private CompletableFuture<Long> split(long directoryId, long slotCount) {
+    long startNanos = scheduler.nanoTime();
     var target = new Layout(directoryId, shardCount, 0, config.partitionCount());
     TwoPhaseCommit transaction =
         committer.beginTwoPhase(/* background= */ false, /* deferrable= */ false);
@@ -108,7 +132,17 @@ public final class DirectorySplitter {
                             + updates.values().stream()
                                 .mapToLong(PartitionRequests::getWeight)
                                 .sum()));
-    return transaction.commitAfter(prepared, Commit.newBuilder());
+    return transaction
+        .commitAfter(prepared, Commit.newBuilder())
+        .thenApply(
+            epoch -> {
+              LOG.debug(
+                  "Split directory {} with about {} slots in {} ms",
+                  directoryId,
+                  slotCount,
+                  Duration.ofNanos(scheduler.nanoTime() - startNanos).toMillis());
+              return epoch;
+            });
   }
 
   private CompletableFuture<DirectoryRead> awaitSoleLock(

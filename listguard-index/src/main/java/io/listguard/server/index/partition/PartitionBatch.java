@@ -1,5 +1,7 @@
 package io.listguard.server.index.partition;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -216,16 +218,20 @@ final class PartitionBatch {
     }
   }
 
+  static ConflictException createEpochConflict(long directoryId, ShardHeader header) {
+    return new ConflictException(
+        Conflict.newBuilder()
+            .setReason("The directory's epoch has changed")
+            .setDirectoryId(directoryId)
+            .setHeader(header)
+            .build());
+  }
+
   private void checkShard(ShardUpdate shard) {
     long directoryId = shard.getDirectoryId();
     ShardHeader header = getHeader(directoryId).build();
     if (header.getSplitTimestamp() != shard.getEpoch()) {
-      throw new ConflictException(
-          Conflict.newBuilder()
-              .setReason("The directory's epoch has changed")
-              .setDirectoryId(directoryId)
-              .setHeader(header)
-              .build());
+      throw createEpochConflict(directoryId, header);
     }
     if ((shard.hasUnchangedSince() && header.getLastChangeTimestamp() > shard.getUnchangedSince())
         || (shard.hasExpectMerged()
@@ -391,14 +397,14 @@ final class PartitionBatch {
     return shards.computeIfAbsent(directoryId, id -> new ShardWriter(store, id));
   }
 
-  /** Returns the updated directories that are large and unsplit. */
-  List<Long> findSplitCandidates(int splitThreshold) {
+  /** Returns the slot counts of the updated directories that are large and unsplit, by id. */
+  Map<Long, Long> findSplitCandidates(int splitThreshold) {
     return shards.values().stream()
         .filter(ShardWriter::isUpdated)
         .map(ShardWriter::getDirectoryId)
         .filter(id -> getHeader(id).getSplitTimestamp() == 0 && !getHeader(id).getDropped())
         .filter(id -> getHeader(id).getSlotCount() > splitThreshold)
-        .toList();
+        .collect(toImmutableMap(id -> id, id -> getHeader(id).getSlotCount()));
   }
 
   RowBatch finish() {

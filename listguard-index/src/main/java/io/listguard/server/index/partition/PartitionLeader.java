@@ -7,6 +7,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.server.index.common.ConflictException;
+import io.listguard.server.index.common.Leaderships;
 import io.listguard.server.index.common.NotLeaderException;
 import io.listguard.server.index.common.OperationPlanner;
 import io.listguard.server.index.common.Pacer;
@@ -36,7 +37,6 @@ import io.listguard.server.index.proto.ShardQueries;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
 import io.listguard.server.index.proto.TransactionId;
-import io.listguard.server.index.proto.Update;
 import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.Row;
@@ -70,6 +70,7 @@ public final class PartitionLeader {
   private final LockTable locks = new LockTable();
   private final ReservationTable reservations = new ReservationTable(locks);
   private final PartitionWriter writer;
+  private final SplitGate splitGate;
   private final Supplier<OperationPlanner> operationPlanner;
   private volatile boolean registered;
 
@@ -100,6 +101,7 @@ public final class PartitionLeader {
             splitter,
             pacer,
             slotConfig);
+    this.splitGate = new SplitGate(scheduler, leadership, writer, locks, splitter);
     KeyBuilder preparedKeys = Table.PREPARED.newKey();
     leadership
         .getRows()
@@ -137,6 +139,7 @@ public final class PartitionLeader {
     }
     writer.submitDeferredResolves(/* background= */ true);
     reservations.removeAbandoned(scheduler.nanoTime(), sequencer::isNodeDown);
+    splitGate.removeEndedWindows();
     long horizon = timestamps.getHorizon();
     if (horizon > writer.getHorizon()) {
       Periodic.ignoreResult(writer.advanceHorizon(horizon));
@@ -158,13 +161,9 @@ public final class PartitionLeader {
     boolean expensive = PartitionRequests.readsManyRows(request);
     return switch (request.getBodyCase()) {
       case WRITE ->
-          writeAfterSplit(
+          splitGate.write(
               request.getWrite().getUpdate(), request.getBackground(), batch -> request.getWrite());
-      case OPERATION -> {
-        var queued = new QueuedOperation(request.getOperation(), operationPlanner.get());
-        yield writeAfterSplit(queued.describeUpdate(), /* background= */ false, queued)
-            .thenApply(unused -> queued.getResponse());
-      }
+      case OPERATION -> splitGate.applyOperation(request.getOperation(), operationPlanner.get());
       case PREPARE -> writer.prepare(request.getPrepare(), request.getBackground());
       case RESOLVE -> {
         Resolve resolve = request.getResolve();
@@ -197,21 +196,6 @@ public final class PartitionLeader {
       case BODY_NOT_SET ->
           throw new RequestException(ErrorCode.INVALID_ARGUMENT, "PartitionRequest has no body");
     };
-  }
-
-  /** A write that a split refuses waits for it here, because its retries would delay the split. */
-  private CompletableFuture<PeerResponse> writeAfterSplit(
-      Update update, boolean background, WritePlanner planner) {
-    return Futures.recover(
-        writer.write(update, background, planner),
-        ConflictException.class,
-        conflict ->
-            locks
-                .findSplitEnd(update)
-                .orElseThrow(() -> conflict)
-                .thenComposeAsync(
-                    unused -> writer.write(update, background, planner),
-                    scheduler.getCallerExecutor()));
   }
 
   /** A prepared transaction commits after its start timestamp. */
@@ -428,27 +412,10 @@ public final class PartitionLeader {
   private CompletableFuture<PeerResponse> readAfter(
       CompletableFuture<Void> barrier, boolean expensive, Supplier<PeerResponse> read) {
     Function<Void, PeerResponse> checkedRead =
-        unused -> {
-          checkLeadership();
-          PeerResponse response;
-          try {
-            response = read.get();
-          } catch (RuntimeException e) {
-            checkLeadership();
-            throw e;
-          }
-          checkLeadership();
-          return response;
-        };
+        unused -> Leaderships.readWhileLeader(leadership, read);
     return barrier.isDone() && !expensive
         ? barrier.thenApply(checkedRead)
         : barrier.thenApplyAsync(
             checkedRead, expensive ? scheduler : scheduler.getCallerExecutor());
-  }
-
-  private void checkLeadership() {
-    if (leadership.getEnd().isDone()) {
-      throw new NotLeaderException();
-    }
   }
 }
