@@ -2,6 +2,7 @@ package io.listguard.cli;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.client.ListGuardClient;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Parameters;
 abstract class BacklogCommand extends ClientCommand {
   static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A poll reads every task of an import, which takes seconds for a large one. */
+  private static final int IDLE_TIME_FACTOR = 5;
 
   @Option(names = "--json", description = "Print the final backlog as JSON.")
   boolean json;
@@ -47,13 +51,17 @@ abstract class BacklogCommand extends ClientCommand {
     String reported = "";
     while (true) {
       OverlayRequest request = createPollRequest(backlog).setGetBacklog(path).build();
+      var requestStopwatch = Stopwatch.createStarted();
       backlog = client.sendOverlay(request, REQUEST_TIMEOUT).getBacklog();
+      Duration pollInterval =
+          backlog.getRemainingImportShare() == 0
+              ? POLL_INTERVAL
+              : Comparators.max(
+                  POLL_INTERVAL, requestStopwatch.elapsed().multipliedBy(IDLE_TIME_FACTOR));
       String progress =
           describeProgress(backlog)
-              + (backlog.getTruncated()
-                  ? ""
-                  : importProgress.describeProgress(
-                      backlog.getRemainingImportShare(), stopwatch.elapsed()));
+              + importProgress.describeProgress(
+                  backlog.getRemainingImportShare(), stopwatch.elapsed());
       boolean done = isDone.test(backlog);
       if (done) {
         backlog = completeBacklog(client, backlog, timeout.minus(stopwatch.elapsed()));
@@ -73,7 +81,7 @@ abstract class BacklogCommand extends ClientCommand {
         System.err.println(progress);
         reported = progress;
       }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(pollInterval);
     }
   }
 

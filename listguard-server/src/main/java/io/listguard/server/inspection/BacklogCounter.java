@@ -59,6 +59,9 @@ public record BacklogCounter(
   /** Once work is known to be pending, a partition's table is read only for this many items. */
   private static final int MAX_EXAMINED_ITEMS = 4096;
 
+  /** The progress of an import needs all of its tasks. One of 2 billion objects has 330,000. */
+  private static final int MAX_EXAMINED_IMPORTS = 1 << 20;
+
   private static final int MAX_CONCURRENT_LOOKUPS = 64;
   private static final int MAX_CONCURRENT_SCANS = 16;
 
@@ -132,8 +135,8 @@ public record BacklogCounter(
               Futures.runAll(page, row -> countItems(queue, row, itemCount))
                   .thenApply(
                       unused -> {
-                        if (itemCount.get() >= MAX_EXAMINED_ITEMS && canTruncate(queue)) {
-                          backlog.markTruncated();
+                        if (itemCount.get() >= getItemLimit(queue) && canTruncate(queue)) {
+                          backlog.markTruncated(queue);
                           return false;
                         }
                         if (!page.isEmpty()) {
@@ -148,6 +151,12 @@ public record BacklogCounter(
                   .scanRows(
                       List.of(partition), startKeys.remove(), table.buildPrefixEnd(), countPage)
                   .thenApply(unused -> !startKeys.isEmpty()));
+    }
+
+    private int getItemLimit(WorkQueue queue) {
+      return needsImportCount && queue == WorkQueue.IMPORTS
+          ? MAX_EXAMINED_IMPORTS
+          : MAX_EXAMINED_ITEMS;
     }
 
     /** The second checks of an import are slot tasks. */

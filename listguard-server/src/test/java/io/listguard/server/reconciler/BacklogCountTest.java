@@ -10,6 +10,7 @@ import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.Backlog;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.server.bucket.proto.Claim;
+import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.proto.ReleasedObject;
 import io.listguard.server.bucket.proto.SlotTask;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
@@ -24,6 +25,7 @@ import io.listguard.server.inspection.DisplacedObjectFinder;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.simulator.SimulatorSettings;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -196,6 +198,30 @@ class BacklogCountTest {
                   NamespacePath.parse("/t"),
                   startKey);
         });
+  }
+
+  @Test
+  void importShareIsOfAllTasksOrUnknown() {
+    List<String> prefixes = createKeys("t/");
+    // The tasks wait for the store's clock to reach their request.
+    ImportTask task =
+        ImportTask.newBuilder()
+            .setDirectoryId(DirectoryIds.ROOT)
+            .setPrefix("t/")
+            .setRequestEpochSecond(Instant.parse("2100-01-01T00:00:00Z").getEpochSecond())
+            .setRemainingShare(0.5f / (float) prefixes.size())
+            .build();
+    putRows(
+        prefixes.stream()
+            .map(prefix -> ReconcilerKeys.newImportKey(Table.IMPORT, prefix + "/").add(0))
+            .toList(),
+        task);
+
+    var request = OverlayRequest.newBuilder().setGetBacklog("/t");
+    assertThat(fixture.sendOverlay(request).getBacklog().getRemainingImportShare()).isZero();
+    Backlog backlog = fixture.sendOverlay(request.setNeedsImportCount(true)).getBacklog();
+    assertThat(backlog.getImportCount()).isEqualTo(prefixes.size());
+    assertThat(backlog.getRemainingImportShare()).isBetween(0.499, 0.501);
   }
 
   @Test

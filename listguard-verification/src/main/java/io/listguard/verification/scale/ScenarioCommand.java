@@ -235,6 +235,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
     return exitStatus;
   }
 
+  /** On an existing cluster, the barrier creates files and needs a cluster that serves. */
+  boolean startsAtBarrier() {
+    return true;
+  }
+
   private Duration getLag() {
     return selectValue(maxLag, getDefaultLag(), Duration.ofSeconds(90));
   }
@@ -293,7 +298,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
   private Optional<Violation> findViolation(ScenarioContext context) throws InterruptedException {
     try {
-      context.getBarrier().waitForAll();
+      if (startsAtBarrier()) {
+        context.getBarrier().waitForAll();
+      }
       runScenario(context);
       return Optional.empty();
     } catch (IOException | CompletionException | ViolationException e) {

@@ -99,6 +99,11 @@ public final class WholeBucketCommand extends ScenarioCommand {
   }
 
   @Override
+  boolean startsAtBarrier() {
+    return false;
+  }
+
+  @Override
   Optional<String> findUsageError() {
     if (fileCount != null && (fileCount < 2 || fileCount > GeneratedObjects.MAX_OBJECT_COUNT)) {
       return Optional.of("--entries must be from 2 to " + GeneratedObjects.MAX_OBJECT_COUNT);
@@ -198,8 +203,15 @@ public final class WholeBucketCommand extends ScenarioCommand {
         "the import has ended",
         IMPORT_POLL_INTERVAL,
         () -> {
-          Backlog backlog = inspector.getBacklog(GeneratedBucket.ROOT);
-          if (pollCount.incrementAndGet() % POLLS_PER_REPORT == 0) {
+          boolean reported = pollCount.incrementAndGet() % POLLS_PER_REPORT == 0;
+          Backlog backlog =
+              inspector
+                  .sendOverlay(
+                      OverlayRequest.newBuilder()
+                          .setGetBacklog(GeneratedBucket.ROOT)
+                          .setNeedsImportCount(reported))
+                  .getBacklog();
+          if (reported) {
             context.logProgress(
                 "%d imports are pending, with a share of %.3f"
                     .formatted(backlog.getImportCount(), backlog.getRemainingImportShare()));

@@ -258,6 +258,23 @@ class ScaleScenariosIT {
     }
   }
 
+  @Test
+  void wholeBucketAddsNoEntryToAnExistingCluster() throws IOException {
+    ClusterBuilder builder =
+        LocalCluster.builder(directory.resolve("cluster"))
+            .setGatewayCount(0)
+            .setMaxLag(Duration.ofSeconds(1))
+            .set("cluster.partitions", "2")
+            .set("backup.enabled", "false");
+    GeneratedBucket.ofSize(300).getSimulatorSettings().forEach(builder::set);
+    try (LocalCluster cluster = builder.start()) {
+      var command = new WholeBucketCommand();
+      command.getGenerator().environment = cluster.getEnvironment();
+      executeCommand(command, "--existing-cluster --entries=300 --steps=import,backup".split(" "))
+          .assertPassed("later_backup_seconds");
+    }
+  }
+
   private static List<Outcome> runGenerators(
       LocalCluster cluster, Supplier<ScenarioCommand> commands, String options) {
     return Futures.mapAll(

@@ -7,6 +7,7 @@ public final class BacklogBuilder {
   private static final int MAX_PROBLEM_SAMPLES = 20;
 
   private final Backlog.Builder backlog = Backlog.newBuilder();
+  private boolean importsTruncated;
 
   public synchronized void addPending(WorkQueue queue, long count) {
     backlog.setPendingCount(backlog.getPendingCount() + count);
@@ -37,11 +38,15 @@ public final class BacklogBuilder {
     backlog.setRemainingImportShare(backlog.getRemainingImportShare() + share);
   }
 
-  public synchronized void markTruncated() {
+  public synchronized void markTruncated(WorkQueue queue) {
     backlog.setTruncated(true);
+    importsTruncated |= queue == WorkQueue.IMPORTS;
   }
 
   public synchronized Backlog build() {
+    if (importsTruncated) {
+      backlog.clearRemainingImportShare();
+    }
     return backlog.setConverged(backlog.getPendingCount() + backlog.getProblemCount() == 0).build();
   }
 }
