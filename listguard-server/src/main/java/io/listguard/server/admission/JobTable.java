@@ -1,6 +1,7 @@
 package io.listguard.server.admission;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.wire.LoadReport;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +40,7 @@ public final class JobTable {
   final StoreQueue storeQueue;
 
   private final BackgroundGate backgroundGate;
-  private final List<RequestLimiter> limitersByType;
+  private final Map<Request.BodyCase, RequestLimiter> limitersByType;
   private final Map<Job.Key, Job> jobs = new ConcurrentHashMap<>();
 
   /** Finds a job without allocating its key. A collision evicts. */
@@ -68,7 +70,7 @@ public final class JobTable {
       Function<Request, Stream<String>> pathFinder) {
     this.scheduler = scheduler;
     limitersByType =
-        Stream.of(Request.BodyCase.values()).map(type -> new RequestLimiter(scheduler)).toList();
+        Maps.toMap(List.of(Request.BodyCase.values()), type -> new RequestLimiter(scheduler));
     controller =
         new LoadController(
             scheduler,
@@ -144,7 +146,11 @@ public final class JobTable {
       job.lanesByType.compareAndSet(
           index,
           null,
-          new Lane(this, job, limitersByType.get(index), RequestCosts.getInitialCost(type)));
+          new Lane(
+              this,
+              job,
+              Objects.requireNonNull(limitersByType.get(type)),
+              RequestCosts.getInitialCost(type)));
       lane = job.lanesByType.get(index);
     }
     return lane;

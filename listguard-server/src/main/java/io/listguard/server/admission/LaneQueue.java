@@ -67,6 +67,14 @@ final class LaneQueue {
             : first.timeoutNanos());
   }
 
+  /** Returns whether the first request is no hedge, and has used a third of its timeout. */
+  boolean isOverdue(long nowNanos) {
+    QueuedRequest first = requests.peek();
+    return first != null
+        && !first.request().getHedge()
+        && nowNanos - first.arrivalNanos() > first.timeoutNanos() / 3;
+  }
+
   long getDelayNanos(long nowNanos) {
     return requests.isEmpty() ? 0 : nowNanos - requests.element().arrivalNanos();
   }

@@ -2,9 +2,11 @@ package io.listguard.server.admission;
 
 import com.google.common.primitives.Longs;
 import io.listguard.common.Scheduler;
+import io.listguard.protocol.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,7 @@ final class LoadController {
 
   private final Scheduler scheduler;
   private final List<RequestLimiter> limiters;
+  private final ReadWriteBalancer balancer;
   private final ThreadDelays threads;
   private final long maxQueuedCount;
   private final AtomicBoolean ticking = new AtomicBoolean();
@@ -102,11 +105,12 @@ final class LoadController {
   /** With more than {@code maxQueuedCount} waiting requests, the slowest lanes take no more. */
   LoadController(
       Scheduler scheduler,
-      List<RequestLimiter> limiters,
+      Map<Request.BodyCase, RequestLimiter> limitersByType,
       ThreadDelays threads,
       long maxQueuedCount) {
     this.scheduler = scheduler;
-    this.limiters = limiters;
+    limiters = List.copyOf(limitersByType.values());
+    balancer = new ReadWriteBalancer(limitersByType);
     this.threads = threads;
     this.maxQueuedCount = maxQueuedCount;
     sampleNanos = scheduler.nanoTime() - OTHER_JOB_MEMORY_NANOS;
@@ -182,6 +186,7 @@ final class LoadController {
       RequestLimiter limiter = limiters.get(Math.floorMod(tickCount + i, limiters.size()));
       count += limiter.serveBacklog(level != ThreadDelays.Level.SATURATED);
     }
+    balancer.balanceLimits(nowNanos);
     queuedCount = count;
     ticking.set(false);
     if (watching || count > 0 || backlogGrew) {

@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class RequestLimiter {
   private static final int MAX_EXTRA_COUNT = 4096;
 
+  private record OverdueLane(Lane lane, long deadlineNanos) {}
+
   private final Scheduler scheduler;
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ThroughputLimit limit;
@@ -35,6 +37,15 @@ final class RequestLimiter {
           Comparator.<Lane>comparingLong(lane -> lane.queue.startTag)
               .thenComparingLong(lane -> lane.queue.deadlineNanos));
 
+  /**
+   * Lanes whose first request has used a third of its timeout, as of the last {@link
+   * #refuseLateRequests}. They get every second start, because the fair order alone puts all of a
+   * short overload's delay on the few lanes that happen to be longest.
+   */
+  private final Queue<OverdueLane> overdueLanes =
+      new PriorityQueue<>(Comparator.comparingLong(OverdueLane::deadlineNanos));
+
+  private boolean overdueTurn;
   private long virtualTime;
   private int extraCount;
 
@@ -104,6 +115,30 @@ final class RequestLimiter {
     return queuedCount;
   }
 
+  /** Returns how many more requests could run within the target latency. */
+  int countUnusedPermits(long nowNanos) {
+    return Math.max(0, limit.countRecentCompletions(nowNanos) - runningCount.get());
+  }
+
+  /**
+   * Starts requests until {@code excessCount} more than the limit run, or its {@code
+   * maxFactor}-fold.
+   */
+  synchronized void exceedLimit(int excessCount, int maxFactor, long nowNanos) {
+    int ownLimit = limit.updateLimit(nowNanos);
+    int raisedLimit = Math.min(ownLimit + excessCount, ownLimit * maxFactor);
+    startRequests(Math.max(0, raisedLimit - Math.max(ownLimit, runningCount.get())));
+  }
+
+  void scaleLimit(double factor) {
+    limit.setFactor(factor);
+  }
+
+  /** Returns how long the request that starts next has waited, or 0 if none waits for the limit. */
+  synchronized long getNextDelayNanos(long nowNanos) {
+    return readyLanes.isEmpty() ? 0 : readyLanes.element().queue.getDelayNanos(nowNanos);
+  }
+
   synchronized long getLongestDelayNanos(long nowNanos) {
     return backloggedLanes.stream()
         .mapToLong(lane -> lane.queue.getDelayNanos(nowNanos))
@@ -112,7 +147,17 @@ final class RequestLimiter {
   }
 
   synchronized void refuseLateRequests(long nowNanos) {
-    backloggedLanes.forEach(lane -> lane.queue.refuseLateRequests(nowNanos));
+    overdueLanes.clear();
+    for (Lane lane : backloggedLanes) {
+      lane.queue.refuseLateRequests(nowNanos);
+      markIfOverdue(lane, nowNanos);
+    }
+  }
+
+  private void markIfOverdue(Lane lane, long nowNanos) {
+    if (lane.queue.isOverdue(nowNanos)) {
+      overdueLanes.add(new OverdueLane(lane, lane.queue.getFirstDeadlineNanos()));
+    }
   }
 
   private void markIfReady(Lane lane) {
@@ -129,22 +174,47 @@ final class RequestLimiter {
     long nowNanos = scheduler.nanoTime();
     int freeCount = Math.max(0, limit.updateLimit(nowNanos) - runningCount.get()) + countAboveLimit;
     while (freeCount > 0 && !readyLanes.isEmpty()) {
-      Lane lane = readyLanes.remove();
-      LaneQueue queue = lane.queue;
-      TokenShare token = lane.job.token;
-      queue.ready = false;
-      if (queue.getSize() > 0 && (!token.isLimited() || token.tryAcquire(nowNanos))) {
-        virtualTime = Math.max(virtualTime, queue.startTag);
-        queue.startTag += lane.getMeanCostNanos() * token.backloggedLaneCount.get();
+      boolean overdue = overdueTurn && !overdueLanes.isEmpty();
+      if (overdue ? tryStartOverdue(nowNanos) : tryStartNext(nowNanos)) {
         freeCount--;
-        runningCount.incrementAndGet();
-        lane.runningCount.incrementAndGet();
-        lane.lastDequeueNanos = nowNanos;
-        queue.remove().start(nowNanos);
-        markIfReady(lane);
+        overdueTurn = !overdueTurn;
       }
     }
     hasReadyLanes = !readyLanes.isEmpty();
+  }
+
+  private boolean tryStartNext(long nowNanos) {
+    Lane lane = readyLanes.remove();
+    LaneQueue queue = lane.queue;
+    queue.ready = false;
+    if (queue.getSize() == 0 || !tryStartFirst(lane, nowNanos)) {
+      return false;
+    }
+    virtualTime = Math.max(virtualTime, queue.startTag);
+    queue.startTag += lane.getMeanCostNanos() * lane.job.token.backloggedLaneCount.get();
+    markIfReady(lane);
+    return true;
+  }
+
+  private boolean tryStartOverdue(long nowNanos) {
+    Lane lane = overdueLanes.remove().lane();
+    if (!lane.queue.isOverdue(nowNanos) || !tryStartFirst(lane, nowNanos)) {
+      return false;
+    }
+    markIfOverdue(lane, nowNanos);
+    return true;
+  }
+
+  private boolean tryStartFirst(Lane lane, long nowNanos) {
+    TokenShare token = lane.job.token;
+    if (lane.isWindowFull() || (token.isLimited() && !token.tryAcquire(nowNanos))) {
+      return false;
+    }
+    runningCount.incrementAndGet();
+    lane.runningCount.incrementAndGet();
+    lane.lastDequeueNanos = nowNanos;
+    lane.queue.remove().start(nowNanos);
+    return true;
   }
 
   boolean isHalfEmpty() {

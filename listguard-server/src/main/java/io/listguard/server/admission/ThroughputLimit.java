@@ -10,10 +10,11 @@ import java.util.concurrent.atomic.LongAdder;
 final class ThroughputLimit {
   static final int MIN_LIMIT = 64;
 
-  private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(500).toNanos();
+  static final long TARGET_LATENCY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LongAdder completedCount = new LongAdder();
   private int previousCompletedCount;
+  private double factor = 1;
   private volatile long windowStartNanos;
   private volatile int limit = MIN_LIMIT;
 
@@ -34,14 +35,23 @@ final class ThroughputLimit {
     return nowNanos - windowStartNanos >= TARGET_LATENCY_NANOS;
   }
 
+  /** Multiplies the limit, and so the target latency, from the next {@link #updateLimit} on. */
+  synchronized void setFactor(double factor) {
+    this.factor = factor;
+  }
+
   synchronized int updateLimit(long nowNanos) {
+    limit = Math.max(MIN_LIMIT, (int) (factor * countRecentCompletions(nowNanos)));
+    return limit;
+  }
+
+  synchronized int countRecentCompletions(long nowNanos) {
     long windowCount = (nowNanos - windowStartNanos) / TARGET_LATENCY_NANOS;
     if (windowCount > 0) {
       previousCompletedCount = windowCount == 1 ? completedCount.intValue() : 0;
       completedCount.reset();
       windowStartNanos += windowCount * TARGET_LATENCY_NANOS;
     }
-    limit = Math.max(MIN_LIMIT, Math.max(completedCount.intValue(), previousCompletedCount));
-    return limit;
+    return Math.max(completedCount.intValue(), previousCompletedCount);
   }
 }
