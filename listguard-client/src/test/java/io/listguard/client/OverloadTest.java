@@ -1,6 +1,7 @@
 package io.listguard.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Failure;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client sends so that nodes can share their capacity, and what it spares them. */
 class OverloadTest {
@@ -102,6 +105,36 @@ class OverloadTest {
 
     assertThat(call).isCompletedExceptionally();
     assertThat(requests).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void mutationThatTimedOutInAQueueHasOneMoreAttempt(boolean secondAttemptSucceeds) {
+    Response refusal = FakeIndex.createFailure(ErrorCode.OVERLOADED, /* logged= */ false);
+    List<Request> attempts = new ArrayList<>();
+    answerWith(
+        request -> {
+          if (request.hasMutation() && !request.getHedge()) {
+            attempts.add(request);
+          }
+          return !request.hasMutation() || (secondAttemptSucceeds && attempts.size() == 2)
+              ? Optional.empty()
+              : Optional.of(
+                  index
+                      .scheduler
+                      .sleep(Duration.ofMillis(request.getQueueTimeoutMillis()))
+                      .thenApply(unused -> refusal));
+        });
+
+    CompletableFuture<FileInfo> call =
+        client.putAsync("/file", new byte[0], CreateOptions.EXCLUSIVE);
+    index.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(attempts).hasSize(2);
+    assertThat(index.createdFileCount).isEqualTo(secondAttemptSucceeds ? 1 : 0);
+    if (!secondAttemptSucceeds) {
+      assertThatThrownBy(call::join).hasCauseInstanceOf(NotAppliedException.class);
+    }
   }
 
   @Test

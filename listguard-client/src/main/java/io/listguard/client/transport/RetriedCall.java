@@ -34,6 +34,12 @@ final class RetriedCall {
   /** An overloaded node refuses a hedge, which would only duplicate another node's work. */
   private static final Duration HEDGE_QUEUE_TIMEOUT = Duration.ofMillis(200);
 
+  /**
+   * A node refuses a queued request after two thirds of any remaining time, so a small mutation
+   * needs only this much for another attempt, however long the last one has waited.
+   */
+  private static final Duration MIN_QUEUED_ATTEMPT_DURATION = Duration.ofSeconds(2);
+
   private final RequestSender sender;
   private final Scheduler scheduler;
   private final RpcMessage<Request> request;
@@ -264,7 +270,11 @@ final class RetriedCall {
       mayHaveApplied = true;
       minAttemptNanos = 0;
     } else if (policy.hasEffect() && !mayHaveApplied) {
-      minAttemptNanos = Math.max(minAttemptNanos, attemptNanos + MAX_FAILOVER_DELAY.toNanos());
+      long requiredNanos = attemptNanos + MAX_FAILOVER_DELAY.toNanos();
+      if (failure.getCode() == ErrorCode.OVERLOADED && policy.hedged()) {
+        requiredNanos = Math.min(requiredNanos, MIN_QUEUED_ATTEMPT_DURATION.toNanos());
+      }
+      minAttemptNanos = Math.max(minAttemptNanos, requiredNanos);
     }
     if (decided) {
       return null;

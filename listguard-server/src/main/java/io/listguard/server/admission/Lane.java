@@ -59,9 +59,7 @@ public final class Lane implements Caller {
     long nowNanos = table.scheduler.nanoTime();
     table.controller.recordArrival(job, nowNanos);
 
-    if (request.getShedBefore()
-        && queue.shedPolicy.expectsRetries(nowNanos)
-        && !hasSpareCapacity(nowNanos)) {
+    if (request.getShedBefore() && queue.expectsRetries(nowNanos) && !hasSpareCapacity(nowNanos)) {
       return false;
     }
     if (queue.getSize() > 0 || isWindowFull() || !limiter.tryAcquire(job.token, nowNanos)) {
@@ -139,7 +137,7 @@ public final class Lane implements Caller {
   }
 
   private boolean hasSpareCapacity(long nowNanos) {
-    return !queue.shedPolicy.hasJustShed(nowNanos)
+    return !queue.hasJustShed(nowNanos)
         && table.controller.getQueuedCount() == 0
         && runningCount.get() < getWindow() / 2
         && limiter.isHalfEmpty();

@@ -9,12 +9,13 @@ import java.util.Queue;
 /**
  * The waiting requests of one {@link Lane}, in order of arrival.
  *
- * <p>All but {@link #getSize} needs the lock of the lane's {@link RequestLimiter}.
+ * <p>All but {@link #getSize}, {@link #expectsRetries} and {@link #hasJustShed} need the lock of
+ * the lane's {@link RequestLimiter}.
  */
 final class LaneQueue {
   private static final int OVERFLOW_RETRY_AFTER_MILLIS = 500;
 
-  final ShedPolicy shedPolicy = new ShedPolicy();
+  private final ShedPolicy shedPolicy = new ShedPolicy();
 
   /** The lane's position in the fair order: the virtual time at which its next request starts. */
   long startTag;
@@ -37,15 +38,22 @@ final class LaneQueue {
     return size;
   }
 
+  boolean expectsRetries(long nowNanos) {
+    return shedPolicy.expectsRetries(nowNanos) || lane.limiter.shedPolicy.expectsRetries(nowNanos);
+  }
+
+  boolean hasJustShed(long nowNanos) {
+    return shedPolicy.hasJustShed(nowNanos) || lane.limiter.shedPolicy.hasJustShed(nowNanos);
+  }
+
   /** A queue whose delay is above {@code overflowDelayNanos} takes no more requests. */
   void add(QueuedRequest request, long overflowDelayNanos) {
     long nowNanos = request.arrivalNanos();
-    if (request.request().getShedBefore() && shedPolicy.expectsRetries(nowNanos)) {
-      shedRequest(request);
+    if (request.request().getShedBefore() && expectsRetries(nowNanos)) {
+      refuseRequest(request, ShedPolicy.RETRY_AFTER_MILLIS);
     } else if (!shedPolicy.isShedding(nowNanos) && getDelayNanos(nowNanos) > overflowDelayNanos) {
       shedPolicy.recordOverflow(nowNanos);
-      lane.job.usage.refusalCount.incrementAndGet();
-      request.refuse(createRefusal(OVERFLOW_RETRY_AFTER_MILLIS));
+      refuseRequest(request, OVERFLOW_RETRY_AFTER_MILLIS);
     } else {
       requests.add(request);
       size = requests.size();
@@ -89,10 +97,13 @@ final class LaneQueue {
     long waitNanos = nowNanos - request.arrivalNanos();
     if (waitNanos >= request.timeoutNanos()) {
       shedPolicy.recordTimeout(waitNanos, nowNanos);
-      lane.job.usage.refusalCount.incrementAndGet();
-      request.refuse(createRefusal(0));
-    } else if (shedPolicy.tryShed(waitNanos, nowNanos)) {
-      shedRequest(request);
+      if (ready) {
+        lane.limiter.shedPolicy.recordTimeout(waitNanos, nowNanos);
+      }
+      refuseRequest(request, /* retryAfterMillis= */ 0);
+    } else if ((ready && lane.limiter.shedPolicy.tryShed(waitNanos, nowNanos))
+        || shedPolicy.tryShed(waitNanos, nowNanos)) {
+      refuseRequest(request, ShedPolicy.RETRY_AFTER_MILLIS);
     } else if (!request.connection().isAwaited(request.request().getCallId())) {
       request.refuse(createRefusal(0));
     } else {
@@ -101,9 +112,9 @@ final class LaneQueue {
     return true;
   }
 
-  private void shedRequest(QueuedRequest request) {
+  void refuseRequest(QueuedRequest request, int retryAfterMillis) {
     lane.job.usage.refusalCount.incrementAndGet();
-    request.refuse(createRefusal(ShedPolicy.RETRY_AFTER_MILLIS));
+    request.refuse(createRefusal(retryAfterMillis));
   }
 
   private RequestException createRefusal(int retryAfterMillis) {

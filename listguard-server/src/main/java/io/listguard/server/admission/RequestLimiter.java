@@ -21,6 +21,12 @@ final class RequestLimiter {
 
   private record OverdueLane(Lane lane, long deadlineNanos) {}
 
+  /**
+   * Applies to the lanes that wait for this limiter. Their own policies would not agree: those that
+   * shed leave their share to the others, which then keep long queues.
+   */
+  final ShedPolicy shedPolicy = new ShedPolicy();
+
   private final Scheduler scheduler;
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ThroughputLimit limit;
@@ -44,6 +50,9 @@ final class RequestLimiter {
    */
   private final Queue<OverdueLane> overdueLanes =
       new PriorityQueue<>(Comparator.comparingLong(OverdueLane::deadlineNanos));
+
+  /** The longest wait in a ready lane, as of the last {@link #refuseLateRequests}. */
+  private long longestReadyDelayNanos;
 
   private boolean overdueTurn;
   private long virtualTime;
@@ -83,6 +92,13 @@ final class RequestLimiter {
   }
 
   synchronized void enqueue(Lane lane, QueuedRequest request, long overflowDelayNanos) {
+    // A hedge's lane is usually new, and would overtake the first attempts in the fair order.
+    if (request.request().getHedge()
+        && hasReadyLanes
+        && longestReadyDelayNanos > request.timeoutNanos()) {
+      lane.queue.refuseRequest(request, /* retryAfterMillis= */ 0);
+      return;
+    }
     lane.queue.add(request, overflowDelayNanos);
     if (backloggedLanes.add(lane)) {
       lane.job.token.backloggedLaneCount.incrementAndGet();
@@ -148,9 +164,14 @@ final class RequestLimiter {
 
   synchronized void refuseLateRequests(long nowNanos) {
     overdueLanes.clear();
+    longestReadyDelayNanos = 0;
     for (Lane lane : backloggedLanes) {
       lane.queue.refuseLateRequests(nowNanos);
       markIfOverdue(lane, nowNanos);
+      if (lane.queue.ready) {
+        longestReadyDelayNanos =
+            Math.max(longestReadyDelayNanos, lane.queue.getDelayNanos(nowNanos));
+      }
     }
   }
 
@@ -213,6 +234,7 @@ final class RequestLimiter {
     runningCount.incrementAndGet();
     lane.runningCount.incrementAndGet();
     lane.lastDequeueNanos = nowNanos;
+    shedPolicy.recordStart();
     lane.queue.remove().start(nowNanos);
     return true;
   }

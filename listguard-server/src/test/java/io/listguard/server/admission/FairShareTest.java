@@ -331,6 +331,38 @@ class FairShareTest {
   }
 
   @Test
+  void lastingOverloadOfManyLightJobsIsShedInAllTheirLanes() {
+    List<Client> clients =
+        IntStream.range(0, 3000).mapToObj(i -> new Client("team").useListings(1_000_000)).toList();
+    for (int i = 0; i < 20 * 3000; i++) {
+      Client client = clients.get(scheduler.getRandom().nextInt(clients.size()));
+      scheduler.schedule(Duration.ofNanos(i * 333_333L), () -> client.startCall(() -> {}));
+    }
+    runSeconds(15);
+    clients.forEach(Client::clearResults);
+    runSeconds(5);
+
+    assertThat(clients)
+        .flatMap(client -> client.latencyMillis)
+        .hasSizeGreaterThan(4500)
+        .allMatch(millis -> millis < 1500);
+    runSeconds(1);
+    assertThat(fixture.jobs.getQueuedCount()).isZero();
+  }
+
+  @Test
+  void hedgeDoesNotOvertakeFirstAttemptsThatWaitLongerThanItMay() {
+    IntStream.range(0, 1000).forEach(i -> new Client("team").keepInFlight(40));
+    var hedging = new Client("team");
+    hedging.request = hedging.request.toBuilder().setHedge(true).setQueueTimeoutMillis(200).build();
+    runSeconds(2);
+    hedging.sendAtRate(2, 3);
+    runSeconds(4);
+
+    assertThat(hedging.refusals).hasSize(6);
+  }
+
+  @Test
   void tokenLimitCoversAllItsJobsAndEndsWhenRemoved() {
     List<Client> limited = List.of(new Client("limited"), new Client("limited"));
     var other = new Client("other");
