@@ -59,7 +59,7 @@ public record BacklogCounter(
   /** Once work is known to be pending, a partition's table is read only for this many items. */
   private static final int MAX_EXAMINED_ITEMS = 4096;
 
-  /** The progress of an import needs all of its tasks. One of 2 billion objects has 330,000. */
+  /** The progress of an import needs all of its tasks. One of 2 billion objects has 540,000. */
   private static final int MAX_EXAMINED_IMPORTS = 1 << 20;
 
   private static final int MAX_CONCURRENT_LOOKUPS = 64;

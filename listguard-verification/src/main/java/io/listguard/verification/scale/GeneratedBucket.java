@@ -103,7 +103,7 @@ record GeneratedBucket(GeneratedObjects objects) {
     }
   }
 
-  private static boolean isChanged(long table) {
+  static boolean isChanged(long table) {
     return table % TABLES_PER_CHANGED_TABLE == 0;
   }
 

@@ -37,10 +37,12 @@ final class ImportedTables {
   private final ScenarioContext context;
   private final long tableCount;
   private final long firstTable;
+  private final boolean skipImport;
 
   /** Rounds this generator's share of {@code fileCount} up to whole tables. */
-  ImportedTables(ScenarioContext context, long fileCount) {
+  ImportedTables(ScenarioContext context, long fileCount, boolean skipImport) {
     this.context = context;
+    this.skipImport = skipImport;
     LoadGenerator generator = context.getGenerator();
     tableCount =
         LongMath.divide(
@@ -60,6 +62,9 @@ final class ImportedTables {
   }
 
   void startImport() throws ListGuardException {
+    if (skipImport) {
+      return;
+    }
     for (long index = 0; index < tableCount; index++) {
       String table = getFirstDirectory(index).getParent().toString();
       context.getInspector().sendOverlay(OverlayRequest.newBuilder().setStartImport(table));
@@ -105,9 +110,11 @@ final class ImportedTables {
   private CompletableFuture<Void> checkListing(
       ListGuardClient client, Latencies latencies, long scheduledNanos) {
     var random = ThreadLocalRandom.current();
+    long table = firstTable + random.nextLong(tableCount);
+    // The whole-bucket benchmark replaces a file in the first directory of some tables.
+    int firstDay = skipImport && GeneratedBucket.isChanged(table) ? 1 : 0;
     GeneratedObjects.Directory directory =
-        OBJECTS.getDirectory(
-            firstTable + random.nextLong(tableCount), random.nextInt(JobParents.DAYS_PER_TABLE));
+        OBJECTS.getDirectory(table, random.nextInt(firstDay, JobParents.DAYS_PER_TABLE));
     String path = "/" + directory.prefix();
     return client
         .listAsync(path)

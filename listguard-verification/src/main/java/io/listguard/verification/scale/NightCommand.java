@@ -80,7 +80,7 @@ public final class NightCommand extends ScenarioCommand {
                   generator.getShare(profile.writerCount), index -> false, profile.getCallPolicy()),
               readers,
               new InterfaceOptions().openReaders(context, readers),
-              new ImportedTables(context, 0),
+              new ImportedTables(context, 0, /* skipImport= */ false),
               profile.getDirectorySizes(),
               /* changingDirectoryCount= */ 1);
       workload.preload(

@@ -63,6 +63,11 @@ public class NightlyCommand extends ScenarioCommand {
   private @Nullable Long importedFileCount;
 
   @Option(
+      names = "--skip-import",
+      description = "With --existing-cluster: bench whole-bucket has imported those tables.")
+  private boolean skipImport;
+
+  @Option(
       names = "--sizes",
       split = ",",
       paramLabel = "N",
@@ -90,6 +95,9 @@ public class NightlyCommand extends ScenarioCommand {
 
   @Option(names = "--merged-listing-rate", description = "Listings of merged parents per second.")
   private @Nullable Integer mergedListingRate;
+
+  @Option(names = "--cold-listing-rate", description = "Listings of imported files per second.")
+  private @Nullable Integer coldListingRate;
 
   @Option(names = "--writers", description = "Writing clients.")
   private @Nullable Integer writerCount;
@@ -240,6 +248,9 @@ public class NightlyCommand extends ScenarioCommand {
           "--existing-cluster allows at most %d imported files, and those only up to --run %d"
               .formatted(ImportedTables.MAX_SHARED_FILE_COUNT, ImportedTables.MAX_RUN_NUMBER));
     }
+    if (skipImport && !generator.existingCluster) {
+      return Optional.of("--skip-import needs --existing-cluster");
+    }
     if (getProfile() == NightlyProfile.PARTITIONS
         && (directorySizes != null || !interfaceOptions.isJava())) {
       return Optional.of("--profile partitions excludes --sizes and --interface");
@@ -277,7 +288,7 @@ public class NightlyCommand extends ScenarioCommand {
     Optional<ClusterProcess> killed =
         Optional.ofNullable(killedProcessName).map(context::getProcess);
     // The import waits one lag bound and then runs beside the preload.
-    var importedTables = new ImportedTables(context, getImportedFileCount());
+    var importedTables = new ImportedTables(context, getImportedFileCount(), skipImport);
     importedTables.startImport();
     ClientPool writers =
         context.createClients(
@@ -430,7 +441,7 @@ public class NightlyCommand extends ScenarioCommand {
             deleteRate == null ? defaults.deletes() : deleteRate,
             openRate == null ? defaults.opens() : openRate,
             mergedListingRate == null ? defaults.mergedListings() : mergedListingRate,
-            defaults.coldListings(),
+            coldListingRate == null ? defaults.coldListings() : coldListingRate,
             defaults.directoryChanges())
         .multiplyBy(loadFactor)
         .getShare(generator);
