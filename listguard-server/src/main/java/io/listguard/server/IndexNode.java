@@ -135,7 +135,9 @@ public final class IndexNode {
             this::findRows,
             this::isNodeDown,
             this::getRoundTripNanos);
-    store = new S3ObjectStore(S3Config.fromSettings(settings), scheduler.storeLoops);
+    store =
+        new S3ObjectStore(
+            S3Config.fromSettings(settings), scheduler.storeLoops, scheduler.changeLoops);
     services =
         new IndexServices(
             settings, scheduler, peers, () -> getPeerAddresses().keySet().asList(), store, metrics);

@@ -28,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class NodeThreads implements Scheduler {
   private static final Duration CLIENT_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration CHANGE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_STORE_LOOP_COUNT = 8;
+  private static final int MAX_CHANGE_LOOP_COUNT = 4;
 
   // In 100 ms. Fewer callers may each wait for a reply before their next request.
   private static final int MIN_PACED_CONNECTION_COUNT = 100;
   private static final int MIN_PACED_STORE_REQUEST_COUNT = 200;
+  private static final int MIN_PACED_CHANGE_COUNT = 100;
 
   final EventLoops clientLoops;
 
@@ -41,6 +44,9 @@ final class NodeThreads implements Scheduler {
 
   /** Send the requests to the object store. */
   final EventLoops storeLoops;
+
+  /** Send the reconciler's copies and deletes. */
+  final EventLoops changeLoops;
 
   /** Serve the connections from other nodes. */
   final EventLoops peerLoops;
@@ -75,6 +81,12 @@ final class NodeThreads implements Scheduler {
             Math.min(MAX_STORE_LOOP_COUNT, coreCount),
             STORE_POLL_INTERVAL,
             MIN_PACED_STORE_REQUEST_COUNT);
+    changeLoops =
+        EventLoops.createBalanced(
+            "store-change",
+            Math.min(MAX_CHANGE_LOOP_COUNT, half),
+            CHANGE_POLL_INTERVAL,
+            MIN_PACED_CHANGE_COUNT);
     peerLoops =
         EventLoops.createBalanced(
             "peer", half, Duration.ZERO, /* minPacedCallerCount= */ Integer.MAX_VALUE);

@@ -111,14 +111,16 @@ final class HttpConnectionPool implements AutoCloseable {
   private final int maxConnections;
   private final Duration queueTimeout;
   private final List<Shard> shards = new ArrayList<>();
-  private final LoopBalancer balancer;
-  private final AtomicInteger rotation = new AtomicInteger();
+  private final ShardGroup promptShards;
+  private final ShardGroup backgroundShards;
   private volatile boolean closed;
 
-  HttpConnectionPool(S3Config config, EventLoops eventLoops) {
+  /** {@code backgroundLoops} may be {@code eventLoops}. Their connections share one limit. */
+  HttpConnectionPool(S3Config config, EventLoops eventLoops, EventLoops backgroundLoops) {
     this(
         config,
         eventLoops,
+        backgroundLoops,
         MAX_CONNECTIONS,
         QUEUE_TIMEOUT,
         InetAddress::getAllByName,
@@ -128,13 +130,13 @@ final class HttpConnectionPool implements AutoCloseable {
   HttpConnectionPool(
       S3Config config,
       EventLoops eventLoops,
+      EventLoops backgroundLoops,
       int maxConnections,
       Duration queueTimeout,
       HostConnector.NameService names,
       Ticker ticker) {
     this.maxConnections = maxConnections;
     this.queueTimeout = queueTimeout;
-    balancer = eventLoops.getBalancer();
     URI endpoint = config.getRequestEndpoint();
     proxy = config.proxy().orElse(null);
     idleTimeout = config.idleTimeout();
@@ -159,33 +161,27 @@ final class HttpConnectionPool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    eventLoops.getGroup().forEach(loop -> shards.add(new Shard((EventLoop) loop)));
-  }
-
-  /** Prefers the caller's own event loop, which needs no wake-up. */
-  private Shard chooseShard(FullHttpRequest request) {
-    for (Shard shard : shards) {
-      if (shard.loop.inEventLoop() && !shard.full) {
-        return shard;
-      }
+    promptShards = new ShardGroup(eventLoops);
+    shards.addAll(promptShards.members);
+    if (backgroundLoops.equals(eventLoops)) {
+      backgroundShards = promptShards;
+    } else {
+      backgroundShards = new ShardGroup(backgroundLoops);
+      shards.addAll(backgroundShards.members);
     }
-    boolean small =
-        !request.method().equals(HttpMethod.GET)
-            && request.content().readableBytes() <= MAX_SMALL_BODY_BYTES;
-    int position = rotation.addAndGet(small ? 1 : SMALL_REQUEST_RUN_LENGTH);
-    int firstIndex = Math.floorMod(position / SMALL_REQUEST_RUN_LENGTH, balancer.getActiveCount());
-    for (int offset = 0; offset < shards.size(); offset++) {
-      Shard shard = shards.get((firstIndex + offset) % shards.size());
-      if (!shard.full) {
-        return shard;
-      }
-    }
-    return shards.get(firstIndex);
   }
 
   void sendRequest(FullHttpRequest request, ResponseListener listener) {
-    balancer.recordCaller();
-    Shard shard = chooseShard(request);
+    sendInGroup(promptShards, request, listener);
+  }
+
+  /** Sends on the background loops, unless all their connections are in use. */
+  void sendBackgroundRequest(FullHttpRequest request, ResponseListener listener) {
+    sendInGroup(backgroundShards, request, listener);
+  }
+
+  private void sendInGroup(ShardGroup group, FullHttpRequest request, ResponseListener listener) {
+    Shard shard = group.chooseShard(request);
     var exchange = new Exchange(request, listener, System.nanoTime());
     shard.loop.execute(
         () -> {
@@ -222,6 +218,44 @@ final class HttpConnectionPool implements AutoCloseable {
 
   private static IOException createClosedError() {
     return new IOException("the client is closed");
+  }
+
+  /** The shards of one set of event loops. */
+  private final class ShardGroup {
+    final List<Shard> members = new ArrayList<>();
+    private final LoopBalancer balancer;
+    private final AtomicInteger rotation = new AtomicInteger();
+
+    ShardGroup(EventLoops eventLoops) {
+      balancer = eventLoops.getBalancer();
+      eventLoops.getGroup().forEach(loop -> members.add(new Shard((EventLoop) loop)));
+    }
+
+    /** Prefers the caller's own event loop, which needs no wake-up. */
+    Shard chooseShard(FullHttpRequest request) {
+      balancer.recordCaller();
+      for (Shard shard : members) {
+        if (shard.loop.inEventLoop() && !shard.full) {
+          return shard;
+        }
+      }
+      boolean small =
+          !request.method().equals(HttpMethod.GET)
+              && request.content().readableBytes() <= MAX_SMALL_BODY_BYTES;
+      int position = rotation.addAndGet(small ? 1 : SMALL_REQUEST_RUN_LENGTH);
+      int firstIndex =
+          Math.floorMod(position / SMALL_REQUEST_RUN_LENGTH, balancer.getActiveCount());
+      for (int offset = 0; offset < members.size(); offset++) {
+        Shard shard = members.get((firstIndex + offset) % members.size());
+        if (!shard.full) {
+          return shard;
+        }
+      }
+      return shards.stream()
+          .filter(shard -> !shard.full)
+          .findFirst()
+          .orElse(members.get(firstIndex));
+    }
   }
 
   /** The connections of one event loop, used only on that loop. */

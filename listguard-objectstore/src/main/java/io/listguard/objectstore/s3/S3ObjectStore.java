@@ -27,6 +27,7 @@ import io.listguard.objectstore.UploadedPart;
 import io.listguard.objectstore.WriteMode;
 import io.listguard.protocol.rpc.EventLoops;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.InputStream;
@@ -76,9 +77,18 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   public S3ObjectStore(S3Config config, EventLoops eventLoops) {
+    this(config, eventLoops, eventLoops);
+  }
+
+  /**
+   * {@code changeLoops} send the requests that have a deadline and no body: the reconciler's copies
+   * and deletes. They are many, and tolerate a long poll interval (journal/1210-cold-threads.md).
+   */
+  public S3ObjectStore(S3Config config, EventLoops eventLoops, EventLoops changeLoops) {
     this(
         config,
         eventLoops,
+        changeLoops,
         config.credentialsProvider().isEmpty()
             ? null
             : CredentialsProviders.load(config.credentialsProvider()));
@@ -86,11 +96,14 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** {@code provider} replaces the credentials of {@code config}. It may block. */
   public S3ObjectStore(S3Config config, Supplier<StoreCredentials> provider) {
-    this(config, EventLoops.getShared(), provider);
+    this(config, EventLoops.getShared(), EventLoops.getShared(), provider);
   }
 
   private S3ObjectStore(
-      S3Config config, EventLoops eventLoops, @Nullable Supplier<StoreCredentials> provider) {
+      S3Config config,
+      EventLoops eventLoops,
+      EventLoops changeLoops,
+      @Nullable Supplier<StoreCredentials> provider) {
     this.config = config;
     fixedKey = new RequestSigner.Key(config.credentials());
     credentials = provider == null ? null : new CredentialsCache(provider, Ticker.systemTicker());
@@ -98,7 +111,7 @@ public final class S3ObjectStore implements ObjectStore {
         provider instanceof CredentialsProviders.Loaded loaded ? loaded::close : () -> {};
     signer = new RequestSigner(config);
     deleteBatcher = new DeleteBatcher(config.idleTimeout(), Ticker.systemTicker());
-    connections = new HttpConnectionPool(config, eventLoops);
+    connections = new HttpConnectionPool(config, eventLoops, changeLoops);
   }
 
   @Override
@@ -527,7 +540,12 @@ public final class S3ObjectStore implements ObjectStore {
   private <T> CompletableFuture<T> sendSigned(ResponseReader<T> reader, RequestSigner.Key key) {
     try {
       Instant now = Instant.now().plusMillis(clockOffsetMillis);
-      connections.sendRequest(signer.signRequest(reader.request, key, now), reader);
+      FullHttpRequest signed = signer.signRequest(reader.request, key, now);
+      if (reader.request.deadline != null && !reader.request.body.hasRemaining()) {
+        connections.sendBackgroundRequest(signed, reader);
+      } else {
+        connections.sendRequest(signed, reader);
+      }
     } catch (IllegalArgumentException e) {
       return CompletableFuture.failedFuture(
           new ObjectStoreException(

@@ -57,6 +57,38 @@ class HttpConnectionPoolTest {
   }
 
   @Test
+  void backgroundRequestUsesTheOtherLoopsOnlyWhenItsOwnAreFull() throws IOException {
+    HttpConnectionPool pool =
+        createPool(
+            createLoops("prompt", 1),
+            createLoops("background", 1),
+            2,
+            Duration.ofHours(1),
+            "127.0.0.1",
+            "1h");
+    List<CompletableFuture<String>> threadNames = new ArrayList<>();
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      var reader =
+          new ResponseReader<>(
+              new S3Request(HttpMethod.HEAD, "key", null),
+              (headers, body) -> Thread.currentThread().getName());
+      pool.sendBackgroundRequest(
+          new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/"), reader);
+      threadNames.add(reader.result);
+      sockets.add(resources.register(server.accept()));
+      sockets.get(index).getInputStream().skipNBytes(1);
+    }
+
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+    }
+
+    assertThat(threadNames.get(0).join()).startsWith("background");
+    assertThat(threadNames.get(1).join()).startsWith("prompt");
+  }
+
+  @Test
   void avoidsAnAddressThatStopsAnswering() throws IOException {
     InetAddress spareAddress = InetAddress.getByName("127.0.0.2");
     var spare = resources.register(new ServerSocket(server.getLocalPort(), 0, spareAddress));
@@ -136,8 +168,24 @@ class HttpConnectionPoolTest {
       String host,
       String idleTimeout,
       InetAddress... addresses) {
-    var loops = new EventLoops("test", loopCount);
+    EventLoops loops = createLoops("test", loopCount);
+    return createPool(loops, loops, maxConnections, queueTimeout, host, idleTimeout, addresses);
+  }
+
+  private EventLoops createLoops(String name, int loopCount) {
+    var loops = new EventLoops(name, loopCount);
     resources.register(loops::close);
+    return loops;
+  }
+
+  private HttpConnectionPool createPool(
+      EventLoops loops,
+      EventLoops backgroundLoops,
+      int maxConnections,
+      Duration queueTimeout,
+      String host,
+      String idleTimeout,
+      InetAddress... addresses) {
     S3Config config =
         S3Config.fromEnvironment(
             Map.of(
@@ -155,6 +203,7 @@ class HttpConnectionPoolTest {
         new HttpConnectionPool(
             config,
             loops,
+            backgroundLoops,
             maxConnections,
             queueTimeout,
             unused -> addresses,

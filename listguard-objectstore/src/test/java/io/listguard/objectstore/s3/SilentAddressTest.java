@@ -76,7 +76,7 @@ class SilentAddressTest {
                   "secret",
                   S3Config.getVariable(S3Config.IDLE_TIMEOUT.key()),
                   "2s"));
-      var pool = new HttpConnectionPool(config, loops);
+      var pool = new HttpConnectionPool(config, loops, loops);
       int failureCount = 0;
       for (int index = 0; index < REQUEST_COUNT; index++) {
         var reader =
