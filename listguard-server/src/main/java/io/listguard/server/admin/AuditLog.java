@@ -20,10 +20,8 @@ import io.listguard.protocol.wire.Response;
 import io.listguard.server.index.common.Pacer;
 import io.listguard.server.index.common.Waiter;
 import io.listguard.server.rpc.Rights;
-import io.listguard.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +47,9 @@ public final class AuditLog implements AutoCloseable {
   /** The longest that the line of a delete or overwrite waits for others, on a busy node. */
   private static final Duration MAX_SYNC_DELAY = Duration.ofMillis(24);
 
+  /** With many callers, the deletes of one round of log batches end within about this time. */
+  private static final Duration ROUND_SYNC_DELAY = Duration.ofMillis(12);
+
   private static final int FULL_SYNC_EVENT_COUNT = 512;
 
   private record Event(
@@ -56,8 +57,8 @@ public final class AuditLog implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Pacer pacer;
-  private final Path directory;
   private final FileHandler files;
+  private final RotatedFileSyncer syncer;
   private final long maxWriteChars;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(
@@ -73,10 +74,10 @@ public final class AuditLog implements AutoCloseable {
   public AuditLog(Scheduler scheduler, Path directory, long maxTotalBytes) throws IOException {
     this.scheduler = scheduler;
     pacer = new Pacer(scheduler, MAX_SYNC_DELAY, FULL_SYNC_EVENT_COUNT);
-    this.directory = directory;
     String pattern =
         Files.createDirectories(directory).toString().replace("%", "%%") + "/audit-%g.jsonl";
     files = new FileHandler(pattern, Math.max(1, maxTotalBytes / FILE_COUNT), FILE_COUNT, true);
+    syncer = new RotatedFileSyncer(directory.resolve("audit-0.jsonl"));
     // A file is rotated only between two writes.
     maxWriteChars = Math.min(MAX_WRITE_CHARS, maxTotalBytes / FILE_COUNT / 16);
     files.setEncoding("UTF-8");
@@ -124,6 +125,9 @@ public final class AuditLog implements AutoCloseable {
     pacer.recordArrival();
     if (!paced) {
       writer.execute(this::writePendingEvents);
+    } else if (isFirst && scheduler.hasManyCallers()) {
+      scheduler.scheduleBatchSignal(
+          ROUND_SYNC_DELAY, () -> writer.execute(this::writePendingEvents));
     } else if (isFirst) {
       pacer.scheduleBatch(writer, this::writePendingEvents);
     }
@@ -145,7 +149,7 @@ public final class AuditLog implements AutoCloseable {
       events.forEach(
           event -> writeEvents(event.time(), event.principal(), event.request(), event.result()));
       flushLines();
-      syncFiles();
+      runOrReport(syncer::syncFile);
       Waiter.completeAll(waiters, (result, index) -> result.complete(true));
     } catch (RuntimeException e) {
       Waiter.completeAll(waiters, (result, index) -> result.completeExceptionally(e));
@@ -154,16 +158,15 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  /** A rotation moves lines from file 0 to file 1. */
-  private void syncFiles() {
-    for (String name : List.of("audit-0.jsonl", "audit-1.jsonl")) {
-      try {
-        DurableFiles.sync(directory.resolve(name));
-      } catch (NoSuchFileException e) {
-        // There has been no rotation yet.
-      } catch (IOException e) {
-        files.getErrorManager().error("Cannot sync " + name, e, ErrorManager.FLUSH_FAILURE);
-      }
+  private interface FileAction {
+    void run() throws IOException;
+  }
+
+  private void runOrReport(FileAction action) {
+    try {
+      action.run();
+    } catch (IOException e) {
+      files.getErrorManager().error("Cannot sync the audit log", e, ErrorManager.FLUSH_FAILURE);
     }
   }
 
@@ -298,6 +301,7 @@ public final class AuditLog implements AutoCloseable {
   private void flushLines() {
     files.publish(new LogRecord(Level.INFO, unwrittenLines.toString()));
     unwrittenLines.setLength(0);
+    runOrReport(syncer::followRotation);
   }
 
   @Override
@@ -305,5 +309,6 @@ public final class AuditLog implements AutoCloseable {
     writer.execute(this::writePendingEvents);
     MoreExecutors.shutdownAndAwaitTermination(writer, Duration.ofSeconds(20));
     files.close();
+    runOrReport(syncer::close);
   }
 }
