@@ -144,6 +144,9 @@ public final class StorageEngine implements AutoCloseable {
     var withoutSetter = new Properties();
     withoutSetter.setProperty(
         "memtable_op_scan_flush_trigger", String.valueOf(FLUSH_TRIGGER_SKIP_COUNT));
+    // An insert starts at the previous one of its table, and so reads fewer uncached nodes.
+    withoutSetter.setProperty(
+        "memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix." + TABLE_TAG_BYTES);
     return register(
             Objects.requireNonNull(
                 ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetter)))
