@@ -8,6 +8,7 @@ import com.google.protobuf.TextFormat;
 import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
+import io.listguard.common.Scheduler;
 import io.listguard.common.SystemScheduler;
 import io.listguard.objectstore.ListPage;
 import io.listguard.objectstore.ListRequest;
@@ -69,6 +70,10 @@ public final class ClusterInspector implements AutoCloseable {
   /** Returns a client whose timeout outlasts a failover on a slow machine. */
   public ListGuardClient getClient() {
     return client;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
   }
 
   public ObjectStore getStore() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -85,6 +86,11 @@ final class FaultRun implements AutoCloseable {
         .environment(environment)
         .store(clientStore)
         .storeTimeout(STORE_TIMEOUT);
+  }
+
+  /** Returns a random one of the clients that fail over. */
+  ListGuardClient pickClient() {
+    return clients.get(ThreadLocalRandom.current().nextInt(FAILOVER_CLIENT_COUNT));
   }
 
   ClusterInspector getInspector() {

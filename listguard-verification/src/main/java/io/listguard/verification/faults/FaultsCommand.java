@@ -28,6 +28,7 @@ public final class FaultsCommand extends CheckedRunCommand {
     DIRECT_WRITES,
     GATEWAY,
     GATEWAY_RETRIES,
+    HISTORY,
     RESTORE;
 
     /** Returns the name on the command line. */
@@ -162,6 +163,12 @@ public final class FaultsCommand extends CheckedRunCommand {
       if (!skippedWorkloads.contains(ExtraWorkload.GATEWAY_RETRIES)) {
         GatewayScenario.addWorkers(run, /* retries= */ true);
       }
+    }
+    if (!skippedWorkloads.contains(ExtraWorkload.HISTORY)) {
+      HistoryScenario.addWorkers(
+          run,
+          workerCount,
+          /* usesTimes= */ faultCommand == null && !faults.contains(Fault.CLOCK_JUMP));
     }
     run.runWorkload(
         workerCount, new FaultRun.Length(duration, minOperationCount, minFaultCount), source);

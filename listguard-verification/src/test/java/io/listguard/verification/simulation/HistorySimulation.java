@@ -1,37 +1,32 @@
 package io.listguard.verification.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
-import com.google.common.collect.TreeMultiset;
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.listguard.client.HistoryClient;
 import io.listguard.client.ListGuardClient;
-import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.listing.Listing;
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
-import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.SimulatedProcess;
 import io.listguard.verification.history.BucketChecker;
 import io.listguard.verification.history.History;
 import io.listguard.verification.history.Violation;
+import io.listguard.verification.retention.HistoryModel;
+import io.listguard.verification.retention.HistoryRun;
+import io.listguard.verification.retention.HistoryWriter;
+import io.listguard.verification.retention.SnapshotChecker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,15 +35,17 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run with retention, undeletes and snapshots under faults, and then their expiry. */
-final class HistorySimulation implements Workload {
-  static final String REFUSAL_PREFIX = "refused: ";
+final class HistorySimulation implements Workload, HistoryRun {
 
   private static final Duration RETENTION = Duration.ofDays(30);
   private static final int MAX_STEP_COUNT = 120;
-  private static final List<String> INITIAL_KEYS = List.of("a/a", "a/a-", "a/b/a", "a/b/b", "b/a");
+
   private static final String HISTORY_PREFIX = NamespacePath.HISTORY.toPrefix();
 
-  final SimulatedScheduler world;
+  /** After this time, a request id has expired on every node. */
+  private static final Duration OUTCOME_DELAY = Deployment.HISTORY_RETENTION.multipliedBy(4);
+
+  private final SimulatedScheduler world;
   private final Parameters parameters;
   private final RandomGenerator random;
   private final Deployment deployment;
@@ -115,7 +112,7 @@ final class HistorySimulation implements Workload {
 
     checkConvergence(writer);
     world.await(snapshots.readAllSnapshots());
-    checkRemovals(writer.getModel());
+    world.await(writer.checkRemovals());
     for (int i = 0; i < 10; i++) {
       world.await(writer.runStep(100));
     }
@@ -129,11 +126,7 @@ final class HistorySimulation implements Workload {
 
   private HistoryModel prepareBucket(boolean imported) {
     var model = new HistoryModel(retainedPath);
-    for (String key : INITIAL_KEYS) {
-      deployment.bucket.putObject(key, "object " + key);
-      model.put("/" + key, "object " + key);
-      model.nodes.putIfAbsent(HistoryModel.getParent("/" + key), new HistoryModel.Node(null, 0));
-    }
+    model.addInitialObjects().forEach(deployment.bucket::putObject);
     world.runFor(parameters.lag().plusSeconds(5));
     if (imported) {
       inspector.startImport();
@@ -195,25 +188,6 @@ final class HistorySimulation implements Workload {
     return listing;
   }
 
-  private List<RemovedItem> listRemovals() {
-    return world.await(admin.listRemovalsAsync("/", ByteString.EMPTY)).getRemovalsList();
-  }
-
-  private void checkRemovals(HistoryModel model) {
-    Multiset<String> listed =
-        TreeMultiset.create(Lists.transform(listRemovals(), RemovedItem::getPath));
-    Multiset<String> possible = TreeMultiset.create();
-    Multiset<String> required = TreeMultiset.create();
-    for (HistoryModel.Removed removed : model.removals) {
-      possible.add(removed.path());
-      required.add(removed.path(), removed.retained() ? 1 : 0);
-    }
-    if (!Multisets.containsOccurrences(listed, required)
-        || !Multisets.containsOccurrences(possible, listed)) {
-      addViolation("The removals are " + listed + "; expected " + required + " up to " + possible);
-    }
-  }
-
   private void endHistory() {
     for (TreeSnapshot snapshot : world.await(admin.listSnapshotsAsync("/"))) {
       world.await(admin.deleteSnapshotAsync(snapshot.getPath(), snapshot.getName()));
@@ -244,57 +218,39 @@ final class HistorySimulation implements Workload {
         });
   }
 
-  /** Returns the text of a file or of a refusal, and nothing if a fault prevented the answer. */
-  CompletableFuture<Optional<String>> readText(ListGuardClient client, String path) {
-    return Futures.recover(
-        client.getAsync(path).thenApply(bytes -> Optional.of(new String(bytes, UTF_8))),
-        ListGuardException.class,
-        failure -> completedFuture(describeRefusal(failure)));
+  @Override
+  public Scheduler getScheduler() {
+    return world;
   }
 
-  Optional<String> describeRefusal(ListGuardException failure) {
-    return HistoryWriter.isTransient(failure.getCode()) && !faultsEnded
-        ? Optional.empty()
-        : Optional.of(REFUSAL_PREFIX + failure.getCode() + " " + failure.getMessage());
+  @Override
+  public String resolvePath(String modelPath) {
+    return modelPath;
   }
 
-  static CompletableFuture<Optional<ListGuardException>> findFailure(CompletableFuture<?> call) {
-    return Futures.recover(
-        call.thenApply(unused -> Optional.<ListGuardException>empty()),
-        ListGuardException.class,
-        failure -> completedFuture(Optional.of(failure)));
+  @Override
+  public boolean mayHaveFaults() {
+    return !faultsEnded;
   }
 
-  static List<String> describeEntries(Listing listing) {
-    return listing.stream().map(entry -> entry.toKey() + " " + entry.etag()).toList();
+  @Override
+  public CompletableFuture<Boolean> awaitRequestExpiry() {
+    return world.sleep(OUTCOME_DELAY).thenApply(unused -> true);
   }
 
-  /** Returns what {@link #describeEntries} would, for contents by listing key. */
-  static List<String> describeContents(Map<String, String> contents) {
-    return contents.entrySet().stream()
-        .map(
-            entry ->
-                entry.getKey()
-                    + " "
-                    + (entry.getKey().endsWith("/") ? "" : computeEtag(entry.getValue())))
-        .toList();
-  }
-
-  @SuppressWarnings("deprecation") // S3's ETag is an MD5 digest.
-  private static String computeEtag(String content) {
-    return Hashing.md5().hashString(content, UTF_8).toString();
-  }
-
-  void addTrace(String event) {
+  @Override
+  public void addTrace(String event) {
     trace.add(world.nanoTime() + " " + event);
   }
 
-  void addViolation(String message) {
+  @Override
+  public void addViolation(String message) {
     addTrace("VIOLATION " + message);
     violations.add(new Violation(Violation.Kind.HISTORY_DIFFERS, message));
   }
 
-  void count(String name) {
-    counts.merge(name, 1L, Long::sum);
+  @Override
+  public void incrementCount(String name) {
+    counts.merge("history." + name, 1L, Long::sum);
   }
 }

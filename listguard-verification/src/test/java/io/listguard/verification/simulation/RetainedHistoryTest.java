@@ -29,6 +29,8 @@ import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
 import io.listguard.testing.KnownIssue;
 import io.listguard.verification.history.History;
+import io.listguard.verification.retention.HistoryAnswers;
+import io.listguard.verification.retention.HistoryModel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -90,7 +92,7 @@ class RetainedHistoryTest {
   }
 
   private void assertRefused(CompletableFuture<?> call, ErrorCode code, String messagePart) {
-    ListGuardException refusal = world.await(HistorySimulation.findFailure(call)).orElseThrow();
+    ListGuardException refusal = world.await(HistoryAnswers.findFailure(call)).orElseThrow();
     assertThat(refusal.getCode()).as(refusal.getMessage()).isEqualTo(code);
     assertThat(refusal).hasMessageContaining(messagePart);
   }

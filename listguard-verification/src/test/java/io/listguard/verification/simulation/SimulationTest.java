@@ -125,7 +125,7 @@ class SimulationTest {
 
     assertThat(describeFailures(reports)).isEmpty();
     for (String name :
-        List.of("put", "delete", "replace", "undelete", "snapshots", "snapshot_reads")) {
+        List.of("put", "delete", "replace", "undelete", "snapshot", "snapshot_read")) {
       assertThat(
               reports.stream()
                   .mapToLong(report -> report.counts().getOrDefault("history." + name, 0L))

@@ -1,4 +1,4 @@
-package io.listguard.verification.simulation;
+package io.listguard.verification.retention;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,23 +7,23 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.common.Futures;
-import io.listguard.common.SimulatedScheduler;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.listing.ListingEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 
 /**
  * Creates, reads and deletes snapshots beside a {@link HistoryWriter}. All reads of one snapshot
  * must agree with a single version of the model that existed during its creation.
  */
-final class SnapshotChecker {
+public final class SnapshotChecker {
   private static final int MAX_LIVE_COUNT = 3;
 
   /** {@code expectation} computes what a snapshot with the given contents would have answered. */
@@ -36,9 +36,9 @@ final class SnapshotChecker {
     final String path;
     final String name;
     final long startNanos;
-    final List<Observation> observations = new ArrayList<>();
+    final List<Observation> observations = new CopyOnWriteArrayList<>();
     long endNanos;
-    boolean deleting;
+    volatile boolean deleting;
 
     Snapshot(String path, String name, long startNanos) {
       this.path = path;
@@ -51,75 +51,80 @@ final class SnapshotChecker {
     }
   }
 
-  private final HistorySimulation run;
-  private final SimulatedScheduler world;
-  private final RandomGenerator random;
+  private final HistoryRun run;
+  private final Scheduler scheduler;
+
   private final HistoryWriter writer;
   private final ListGuardClient client;
-  private final List<Snapshot> created = new ArrayList<>();
+  private final List<Snapshot> created = new CopyOnWriteArrayList<>();
   private int nameCount;
 
-  SnapshotChecker(HistorySimulation run, HistoryWriter writer, ListGuardClient client) {
+  public SnapshotChecker(HistoryRun run, HistoryWriter writer, ListGuardClient client) {
     this.run = run;
-    this.world = run.world;
-    this.random = world.getRandom();
+    this.scheduler = run.getScheduler();
+
     this.writer = writer;
     this.client = client;
+  }
+
+  private <T> T drawOne(List<T> choices) {
+    return choices.get(scheduler.getRandom().nextInt(choices.size()));
   }
 
   private List<Snapshot> listLive() {
     return created.stream().filter(snapshot -> !snapshot.deleting).toList();
   }
 
-  CompletableFuture<Void> changeSnapshots() {
+  public CompletableFuture<Void> changeSnapshots() {
     List<Snapshot> live = listLive();
     if (live.size() == MAX_LIVE_COUNT) {
-      Snapshot snapshot = live.get(random.nextInt(live.size()));
+      Snapshot snapshot = drawOne(live);
       snapshot.deleting = true;
       run.addTrace("delete " + snapshot.getRoot());
-      return HistorySimulation.findFailure(
-              client.getHistoryClient().deleteSnapshotAsync(snapshot.path, snapshot.name))
+      return HistoryAnswers.findFailure(
+              client
+                  .getHistoryClient()
+                  .deleteSnapshotAsync(run.resolvePath(snapshot.path), snapshot.name))
           .thenRun(() -> {});
     }
     HistoryModel model = writer.getModel();
     List<String> paths = new ArrayList<>(List.of("/"));
     model.nodes.keySet().stream().filter(model::isDirectory).forEach(paths::add);
-    var snapshot =
-        new Snapshot(paths.get(random.nextInt(paths.size())), "s" + ++nameCount, world.nanoTime());
-    return HistorySimulation.findFailure(
+    var snapshot = new Snapshot(drawOne(paths), "s" + ++nameCount, scheduler.nanoTime());
+    return HistoryAnswers.findFailure(
             client
                 .getHistoryClient()
-                .createSnapshotAsync(snapshot.path, snapshot.name, Duration.ZERO))
+                .createSnapshotAsync(run.resolvePath(snapshot.path), snapshot.name, Duration.ZERO))
         .thenCompose(
             failure -> {
               run.addTrace("create " + snapshot.getRoot() + " -> " + failure);
               if (failure.isPresent()) {
                 return completedFuture(null);
               }
-              snapshot.endNanos = world.nanoTime();
+              snapshot.endNanos = scheduler.nanoTime();
               created.add(snapshot);
-              run.count("history.snapshots");
+              run.incrementCount("snapshot");
               return readWhole(snapshot);
             });
   }
 
-  CompletableFuture<Void> readRandomSnapshot() {
+  public CompletableFuture<Void> readRandomSnapshot() {
     List<Snapshot> live = listLive();
     if (live.isEmpty()) {
       return completedFuture(null);
     }
-    Snapshot snapshot = live.get(random.nextInt(live.size()));
-    return random.nextBoolean()
+    Snapshot snapshot = drawOne(live);
+    return scheduler.getRandom().nextBoolean()
         ? readWhole(snapshot)
         : listRange(
                 snapshot,
-                random.nextBoolean(),
-                Parameters.drawOne(random, "", "", "a", "a-", "b"),
-                Parameters.drawOne(random, "", "a", "a-", "a-/a", "a/", "a/a-", "a/b/a", "b"))
+                scheduler.getRandom().nextBoolean(),
+                drawOne(List.of("", "", "a", "a-", "b")),
+                drawOne(List.of("", "a", "a-", "a-/a", "a/", "a/a-", "a/b/a", "b")))
             .thenRun(() -> {});
   }
 
-  CompletableFuture<Void> readAllSnapshots() {
+  public CompletableFuture<Void> readAllSnapshots() {
     return Futures.runAll(listLive(), this::readWhole);
   }
 
@@ -133,13 +138,16 @@ final class SnapshotChecker {
   }
 
   private CompletableFuture<Void> readFile(Snapshot snapshot, String key) {
-    return run.readText(client, snapshot.getRoot() + "/" + key)
+    return HistoryAnswers.readText(run, client, run.resolvePath(snapshot.getRoot() + "/" + key))
         .thenAccept(
             text ->
                 text.ifPresent(
                     answer ->
                         addObservation(
-                            snapshot, "read " + key, answer, contents -> contents.get(key))));
+                            snapshot,
+                            "read " + key,
+                            answer,
+                            contents -> contents.getOrDefault(key, "(absent)"))));
   }
 
   private CompletableFuture<List<ListingEntry>> listRange(
@@ -149,7 +157,7 @@ final class SnapshotChecker {
             .withEtags()
             .withNamePrefix(namePrefix)
             .withStartAfter(startAfter)
-            .withPageSize(Parameters.drawOne(random, 1, 2, 1000));
+            .withPageSize(drawOne(List.of(1, 2, 1000)));
     Predicate<String> isSelected =
         key ->
             key.startsWith(namePrefix)
@@ -162,19 +170,18 @@ final class SnapshotChecker {
                 "list " + options,
                 answer,
                 contents ->
-                    HistorySimulation.describeContents(
-                        Maps.filterKeys(contents, isSelected::test)));
+                    HistoryAnswers.describeContents(Maps.filterKeys(contents, isSelected::test)));
     return Futures.recover(
         client
-            .listAsync(snapshot.getRoot(), options)
+            .listAsync(run.resolvePath(snapshot.getRoot()), options)
             .thenApply(
                 listing -> {
-                  observe.accept(HistorySimulation.describeEntries(listing));
+                  observe.accept(HistoryAnswers.describeEntries(listing));
                   return listing.stream().toList();
                 }),
         ListGuardException.class,
         failure -> {
-          run.describeRefusal(failure).ifPresent(observe);
+          HistoryAnswers.describeRefusal(run, failure).ifPresent(observe);
           return completedFuture(List.of());
         });
   }
@@ -184,14 +191,14 @@ final class SnapshotChecker {
       String description,
       Object answer,
       Function<NavigableMap<String, String>, Object> expectation) {
-    if (!(snapshot.deleting && answer.toString().startsWith(HistorySimulation.REFUSAL_PREFIX))) {
+    if (!(snapshot.deleting && answer.toString().startsWith(HistoryAnswers.REFUSAL_PREFIX))) {
       snapshot.observations.add(new Observation(description, answer, expectation));
-      run.count("history.snapshot_reads");
+      run.incrementCount("snapshot_read");
     }
   }
 
   /** Requires that the writer has ended. */
-  void checkObservations() {
+  public void checkObservations() {
     List<HistoryWriter.Version> versions = writer.versions;
     for (Snapshot snapshot : created) {
       List<NavigableMap<String, String>> candidates = new ArrayList<>();

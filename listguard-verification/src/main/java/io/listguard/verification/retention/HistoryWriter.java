@@ -1,10 +1,13 @@
-package io.listguard.verification.simulation;
+package io.listguard.verification.retention;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
+import com.google.protobuf.ByteString;
 import io.listguard.client.Batch;
 import io.listguard.client.CreateOptions;
 import io.listguard.client.DeleteMode;
@@ -12,8 +15,9 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.ListGuardException;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.common.Futures;
-import io.listguard.common.SimulatedScheduler;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.RemovedItem;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,32 +26,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /**
  * Sends one random mutation or undelete at a time, so that the {@link HistoryModel} is exact, and
  * compares the results, listings and bytes with it.
  */
-final class HistoryWriter {
+public final class HistoryWriter {
   /** The keys of "a" and "a-" have another order than their names, if "a" is a directory. */
   static final List<String> NAMES = List.of("a", "a-", "b");
 
   private static final int MAX_DEPTH = 4;
-
-  /** After this time, a request id has expired on every node. */
-  private static final Duration OUTCOME_DELAY = Deployment.HISTORY_RETENTION.multipliedBy(4);
-
-  private static final Set<ErrorCode> TRANSIENT_CODES =
-      Sets.immutableEnumSet(
-          ErrorCode.OVERLOADED,
-          ErrorCode.UNAVAILABLE,
-          ErrorCode.STORE_UNAVAILABLE,
-          ErrorCode.SNAPSHOT_EXPIRED,
-          ErrorCode.REQUEST_EXPIRED,
-          ErrorCode.LEASE_EXPIRED);
 
   /** A state of the namespace, and the times between which its mutation took effect. */
   record Version(HistoryModel model, long startNanos, long endNanos) {}
@@ -57,56 +48,65 @@ final class HistoryWriter {
       Supplier<CompletableFuture<?>> call,
       Optional<ErrorCode> expectedRefusal) {}
 
-  final List<Version> versions = new ArrayList<>();
-  private final HistorySimulation run;
-  private final SimulatedScheduler world;
+  final List<Version> versions = new CopyOnWriteArrayList<>();
+  private final HistoryRun run;
+  private final Scheduler scheduler;
   private final ListGuardClient client;
-  private final RandomGenerator random;
+
   private final boolean usesTimes;
 
   /** The times of the steps, each of which lies between its mutation and the next. */
   private final Map<Integer, Instant> timesByStep = new HashMap<>();
 
   private int putCount;
+  private volatile boolean undecided;
 
   /** {@code usesTimes} requires that the nodes' clocks agree. */
-  HistoryWriter(
-      HistorySimulation run, ListGuardClient client, HistoryModel initial, boolean usesTimes) {
+  public HistoryWriter(
+      HistoryRun run, ListGuardClient client, HistoryModel initial, boolean usesTimes) {
     this.run = run;
-    this.world = run.world;
+    this.scheduler = run.getScheduler();
     this.client = client;
-    this.random = world.getRandom();
+
     this.usesTimes = usesTimes;
     versions.add(new Version(initial, 0, 0));
   }
 
   HistoryModel getModel() {
-    return Iterables.getLast(versions).model();
+    return versions.get(versions.size() - 1).model();
   }
 
-  static boolean isTransient(ErrorCode code) {
-    return TRANSIENT_CODES.contains(code);
+  /** Returns whether a call may still be applied at any time. No step or check follows it. */
+  public boolean isUndecided() {
+    return undecided;
   }
 
-  CompletableFuture<Void> runStep(int undeletePercent) {
-    return world
+  public CompletableFuture<Void> runStep(int undeletePercent) {
+    if (undecided) {
+      return completedFuture(null);
+    }
+    return scheduler
         .sleep(Duration.ofMillis(2))
         .thenRun(
             () ->
                 timesByStep.putIfAbsent(
-                    getModel().getStep(), Instant.ofEpochMilli(world.currentTimeMillis())))
-        .thenCompose(unused -> world.sleep(Duration.ofMillis(2)))
+                    getModel().getStep(), Instant.ofEpochMilli(scheduler.currentTimeMillis())))
+        .thenCompose(unused -> scheduler.sleep(Duration.ofMillis(2)))
         .thenCompose(
             unused -> {
               HistoryModel next = getModel().beginStep();
               Optional<Step> step =
-                  random.nextInt(100) < undeletePercent ? planUndelete(next) : planMutation(next);
+                  scheduler.getRandom().nextInt(100) < undeletePercent
+                      ? planUndelete(next)
+                      : planMutation(next);
               return step.map(planned -> sendStep(planned, next)).orElse(completedFuture(null));
             });
   }
 
   private String drawPath(Collection<String> paths) {
-    return paths.isEmpty() ? "/a" : Iterables.get(paths, random.nextInt(paths.size()));
+    return paths.isEmpty()
+        ? "/a"
+        : List.copyOf(paths).get(scheduler.getRandom().nextInt(paths.size()));
   }
 
   /** Returns a name in an existing directory. */
@@ -115,23 +115,26 @@ final class HistoryWriter {
     model.nodes.keySet().stream()
         .filter(path -> model.isDirectory(path) && path.split("/", -1).length <= MAX_DEPTH)
         .forEach(parents::add);
-    return drawPath(parents) + "/" + NAMES.get(random.nextInt(NAMES.size()));
+    return drawPath(parents) + "/" + NAMES.get(scheduler.getRandom().nextInt(NAMES.size()));
   }
 
   private Optional<Step> planMutation(HistoryModel model) {
     String source = drawPath(model.nodes.keySet());
     String target = drawTarget(model);
-    int kind = random.nextInt(12);
+    int kind = scheduler.getRandom().nextInt(12);
     if (kind < 4 && !model.isDirectory(target)) {
       String content = "content " + ++putCount;
       model.put(target, content);
       return createStep(
           "put " + target,
-          () -> client.putAsync(target, content.getBytes(UTF_8), CreateOptions.OVERWRITE));
+          () ->
+              client.putAsync(
+                  run.resolvePath(target), content.getBytes(UTF_8), CreateOptions.OVERWRITE));
     }
     if (kind < 7 && !model.nodes.containsKey(target)) {
       model.put(target, null);
-      return createStep("mkdir " + target, () -> client.createDirectoryAsync(target));
+      return createStep(
+          "mkdir " + target, () -> client.createDirectoryAsync(run.resolvePath(target)));
     }
     if (!model.nodes.containsKey(source)) {
       return Optional.empty();
@@ -147,24 +150,27 @@ final class HistoryWriter {
     if (model.nodes.containsKey(target)) {
       model.remove(target);
       if (!overwrite) {
-        batch.delete(target, DeleteMode.RECURSIVE);
+        batch.delete(run.resolvePath(target), DeleteMode.RECURSIVE);
       }
     }
     model.rename(source, target);
     return createStep(
         "replace " + target + " by " + source,
-        () -> client.applyAsync(batch.rename(source, target, overwrite)));
+        () ->
+            client.applyAsync(
+                batch.rename(run.resolvePath(source), run.resolvePath(target), overwrite)));
   }
 
   private Optional<Step> planDelete(HistoryModel model, String path) {
-    boolean recursive = model.hasChildren(path) || random.nextInt(4) == 0;
+    boolean recursive = model.hasChildren(path) || scheduler.getRandom().nextInt(4) == 0;
     if (recursive || !model.isDirectory(path)) {
       model.remove(path);
     } else {
       model.nodes.remove(path);
     }
     DeleteMode mode = recursive ? DeleteMode.RECURSIVE : DeleteMode.FILE_OR_EMPTY_DIRECTORY;
-    return createStep("delete " + path + " " + mode, () -> client.deleteAsync(path, mode));
+    return createStep(
+        "delete " + path + " " + mode, () -> client.deleteAsync(run.resolvePath(path), mode));
   }
 
   private static Optional<Step> createStep(
@@ -176,9 +182,12 @@ final class HistoryWriter {
     String removed =
         drawPath(model.removals.stream().flatMap(old -> old.nodes().keySet().stream()).toList());
     String parent = HistoryModel.getParent(removed);
-    String path = random.nextInt(3) == 0 && !parent.equals("/") ? parent : removed;
-    String destination = random.nextBoolean() ? path : drawTarget(model);
-    Integer asOfStep = usesTimes && random.nextBoolean() ? random.nextInt(model.getStep()) : null;
+    String path = scheduler.getRandom().nextInt(3) == 0 && !parent.equals("/") ? parent : removed;
+    String destination = scheduler.getRandom().nextBoolean() ? path : drawTarget(model);
+    Integer asOfStep =
+        usesTimes && scheduler.getRandom().nextBoolean()
+            ? scheduler.getRandom().nextInt(model.getStep())
+            : null;
     try {
       return Optional.of(
           new Step(
@@ -187,7 +196,9 @@ final class HistoryWriter {
                   client
                       .getHistoryClient()
                       .undeleteAsync(
-                          path, destination, asOfStep == null ? null : timesByStep.get(asOfStep)),
+                          run.resolvePath(path),
+                          run.resolvePath(destination),
+                          asOfStep == null ? null : timesByStep.get(asOfStep)),
               model.undelete(path, destination, asOfStep)));
     } catch (HistoryModel.UnpredictableException e) {
       return Optional.empty();
@@ -195,17 +206,18 @@ final class HistoryWriter {
   }
 
   private CompletableFuture<Void> sendStep(Step step, HistoryModel next) {
-    long startNanos = world.nanoTime();
-    return HistorySimulation.findFailure(step.call().get())
+    long startNanos = scheduler.nanoTime();
+    return HistoryAnswers.findFailure(step.call().get())
         .thenCompose(
             failure -> {
               run.addTrace(next.getStep() + ": " + step.description() + " -> " + failure);
               Optional<ErrorCode> code = failure.map(ListGuardException::getCode);
               if (code.equals(Optional.of(ErrorCode.OUTCOME_UNKNOWN))) {
-                return resolveOutcome(step.expectedRefusal().isEmpty() ? next : getModel());
+                return resolveOutcome(
+                    step.expectedRefusal().isEmpty() ? next : getModel(), startNanos);
               }
               if (!code.equals(step.expectedRefusal())
-                  && code.filter(HistoryWriter::isTransient).isEmpty()) {
+                  && code.filter(HistoryAnswers::isTransient).isEmpty()) {
                 run.addViolation(
                     "%s got %s; expected %s"
                         .formatted(step.description(), failure, step.expectedRefusal()));
@@ -215,36 +227,49 @@ final class HistoryWriter {
         .thenCompose(
             applied -> {
               if (applied) {
-                versions.add(new Version(next, startNanos, world.nanoTime()));
-                run.count("history." + step.description().split(" ", -1)[0]);
+                versions.add(new Version(next, startNanos, scheduler.nanoTime()));
+                run.incrementCount(step.description().split(" ", -1)[0]);
               }
-              return random.nextInt(3) == 0 ? checkNamespace() : completedFuture(null);
+              return scheduler.getRandom().nextInt(3) == 0
+                  ? checkNamespace()
+                  : completedFuture(null);
             });
   }
 
   /** Every mutation changes the listing, unless it replaces an empty directory by a moved one. */
-  private CompletableFuture<Boolean> resolveOutcome(HistoryModel next) {
-    return world
-        .sleep(OUTCOME_DELAY)
-        .thenCompose(unused -> listUntilAnswered())
-        .thenApply(listed -> next != getModel() && listed.equals(describeListing(next)));
+  private CompletableFuture<Boolean> resolveOutcome(HistoryModel next, long startNanos) {
+    return run.awaitRequestExpiry()
+        .thenCompose(
+            expired ->
+                listUntilAnswered()
+                    .thenApply(
+                        listed -> {
+                          boolean applied =
+                              next != getModel() && listed.equals(describeListing(next));
+                          if (!applied && !expired) {
+                            undecided = true;
+                            versions.add(new Version(next, startNanos, Long.MAX_VALUE));
+                            run.incrementCount("undecided");
+                          }
+                          return applied;
+                        }));
   }
 
   private CompletableFuture<List<String>> listUntilAnswered() {
-    return Futures.recover(
-        client
-            .listAsync("/", ListOptions.RECURSIVE.withEtags())
-            .thenApply(HistorySimulation::describeEntries),
-        ListGuardException.class,
-        failure -> world.sleep(Duration.ofSeconds(1)).thenCompose(unused -> listUntilAnswered()));
+    return HistoryAnswers.repeatUntilAnswered(
+            run, () -> client.listAsync(run.resolvePath("/"), ListOptions.RECURSIVE.withEtags()))
+        .thenApply(HistoryAnswers::describeEntries);
   }
 
   private static List<String> describeListing(HistoryModel model) {
-    return HistorySimulation.describeContents(model.listContents("/"));
+    return HistoryAnswers.describeContents(model.listContents("/"));
   }
 
   /** Compares the whole namespace, so it also finds a retained entry that shows anywhere. */
-  CompletableFuture<Void> checkNamespace() {
+  public CompletableFuture<Void> checkNamespace() {
+    if (undecided) {
+      return completedFuture(null);
+    }
     HistoryModel model = getModel();
     return listUntilAnswered()
         .thenCompose(
@@ -253,13 +278,43 @@ final class HistoryWriter {
                 run.addViolation("/ has " + listed + "; expected " + describeListing(model));
               }
               return Futures.runAll(
-                  model.nodes.keySet().stream().filter(path -> !model.isDirectory(path)).toList(),
-                  path -> checkBytes(path, model.nodes.get(path).content()));
+                  model.listContents("/").entrySet().stream()
+                      .filter(entry -> !entry.getKey().endsWith("/"))
+                      .toList(),
+                  entry -> checkBytes("/" + entry.getKey(), entry.getValue()));
+            });
+  }
+
+  /** The listed removals must include the retained ones, and may include those of snapshots. */
+  public CompletableFuture<Void> checkRemovals() {
+    if (undecided) {
+      return completedFuture(null);
+    }
+    Multiset<String> possible = TreeMultiset.create();
+    Multiset<String> required = TreeMultiset.create();
+    for (HistoryModel.Removed removed : getModel().removals) {
+      possible.add(run.resolvePath(removed.path()));
+      required.add(run.resolvePath(removed.path()), removed.retained() ? 1 : 0);
+    }
+    return HistoryAnswers.repeatUntilAnswered(
+            run,
+            () ->
+                client.getHistoryClient().listRemovalsAsync(run.resolvePath("/"), ByteString.EMPTY))
+        .thenAccept(
+            page -> {
+              Multiset<String> listed =
+                  TreeMultiset.create(
+                      Lists.transform(page.getRemovalsList(), RemovedItem::getPath));
+              if (!Multisets.containsOccurrences(listed, required)
+                  || !Multisets.containsOccurrences(possible, listed)) {
+                run.addViolation(
+                    "The removals are " + listed + "; expected " + required + " up to " + possible);
+              }
             });
   }
 
   private CompletableFuture<Void> checkBytes(String path, String expected) {
-    return run.readText(client, path)
+    return HistoryAnswers.readText(run, client, run.resolvePath(path))
         .thenAccept(
             text -> {
               if (text.isPresent() && !text.get().equals(expected)) {

@@ -1,4 +1,6 @@
-package io.listguard.verification.simulation;
+package io.listguard.verification.retention;
+
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
@@ -15,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A namespace and its removals as plain maps. It knows nothing of snapshots, which are copies. */
-final class HistoryModel {
+public final class HistoryModel {
   /** {@code content} is null for a directory. Times are the numbers of the mutations. */
   record Node(@Nullable String content, int placementStep) {}
 
@@ -29,13 +31,26 @@ final class HistoryModel {
   /** The model cannot predict the call, which may or may not find a removal that has expired. */
   static final class UnpredictableException extends RuntimeException {}
 
+  private static final List<String> INITIAL_KEYS = List.of("a/a", "a/a-", "a/b/a", "a/b/b", "b/a");
+
   final NavigableMap<String, Node> nodes = new TreeMap<>();
   final List<Removed> removals = new ArrayList<>();
   private final @Nullable String retainedPath;
   private int step;
 
-  HistoryModel(@Nullable String retainedPath) {
+  public HistoryModel(@Nullable String retainedPath) {
     this.retainedPath = retainedPath;
+  }
+
+  /** Adds a small tree, and returns its files' contents by key, which the caller must store. */
+  public Map<String, String> addInitialObjects() {
+    Map<String, String> contents = new TreeMap<>();
+    for (String key : INITIAL_KEYS) {
+      contents.put(key, "object " + key);
+      put("/" + key, "object " + key);
+      nodes.putIfAbsent(getParent("/" + key), new Node(null, 0));
+    }
+    return contents;
   }
 
   /** Returns a copy, in which the next mutation is applied. */
@@ -58,12 +73,13 @@ final class HistoryModel {
     return ancestor.equals("/") || (path + "/").startsWith(ancestor + "/");
   }
 
-  static String getParent(String path) {
+  public static String getParent(String path) {
     return path.substring(0, Math.max(1, path.lastIndexOf('/')));
   }
 
   boolean isDirectory(String path) {
-    return path.equals("/") || (nodes.containsKey(path) && nodes.get(path).content() == null);
+    return path.equals("/")
+        || (nodes.containsKey(path) && requireNonNull(nodes.get(path)).content() == null);
   }
 
   boolean hasChildren(String path) {
@@ -112,7 +128,7 @@ final class HistoryModel {
 
   private void place(Map<String, Node> subtree, String root, Map<String, Node> to, String newRoot) {
     subtree.forEach((path, node) -> to.put(newRoot + path.substring(root.length()), node));
-    to.put(newRoot, new Node(subtree.get(root).content(), step));
+    to.put(newRoot, new Node(requireNonNull(subtree.get(root)).content(), step));
   }
 
   /** Returns the refusal, after which this model must be discarded. */
@@ -124,7 +140,8 @@ final class HistoryModel {
                 old ->
                     asOfStep == null
                         || (old.step() > asOfStep
-                            && old.nodes().get(old.path()).placementStep() <= asOfStep))
+                            && requireNonNull(old.nodes().get(old.path())).placementStep()
+                                <= asOfStep))
             .toList();
     if (!candidates.stream().allMatch(Removed::retained)) {
       throw new UnpredictableException();
