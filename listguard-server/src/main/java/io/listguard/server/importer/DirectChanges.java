@@ -342,6 +342,10 @@ public record DirectChanges(
             .setRenameEpochSecond(renameSecond)
             .setRollbackEpochSecond(renamed ? 0 : Math.max(renameSecond, absence.endSecond()));
       }
+      if (file.hasLineage()) {
+        // A snapshot that has left the slot must not get other bytes, so the file id ends here.
+        entry.getFileBuilder().setLineage(file.getLineage().toBuilder().clearFileId());
+      }
       transaction.putEntry(slot, entry.build());
     } else {
       if (view.merged()) {

@@ -15,6 +15,7 @@ import io.listguard.server.namespace.KeyAbsence;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.PathResolver;
 import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -105,6 +106,7 @@ public record FallbackFinder(RowFinder rowFinder, StoreProbe probe, PathResolver
                   renameSecond != 0
                       && (file.position().hasKey(object.key()) || second <= renameSecond);
               return (precedesRename || followsReturn)
+                  && !StoreView.isConcurrentWrite(entry.getFile(), object.etag(), second)
                   && !KeyAbsence.find(file.position(), entry).contains(second);
             });
   }

@@ -171,7 +171,11 @@ public record RenamedSources(RowFinder rowFinder, StoreProbe probe) {
   static boolean followsRename(DirectoryView view, String name, ObjectSummary object) {
     long renameSecond = view.directory().getRenameSecond(view.getSlot(name).getEntry());
     long second = object.lastModified().getEpochSecond();
-    return renameSecond != 0 && (second > renameSecond || findAbsence(view, name).contains(second));
+    return renameSecond != 0
+        && (second > renameSecond
+            || findAbsence(view, name).contains(second)
+            || StoreView.isConcurrentWrite(
+                view.getSlot(name).getEntry().getFile(), object.etag(), second));
   }
 
   /** As {@link #followsRename}, but not if the file had returned to its key by then. */

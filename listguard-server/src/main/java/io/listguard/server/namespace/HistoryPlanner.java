@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.Lineage;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.protocol.wire.RequestId;
+import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Removal;
@@ -160,6 +161,17 @@ final class HistoryPlanner {
             removal.getLatestEpochSecond(),
             Math.max(removal.getEarliestEpochSecond() - 1, StoreView.getObjectSecond(entry)))
         : removal.getLatestEpochSecond();
+  }
+
+  /** Returns {@code entry} as one whose move takes no other object of its own object's second. */
+  static Entry excludeConcurrentWrites(Position destination, Entry entry, Removal removal) {
+    long objectSecond = StoreView.getObjectSecond(entry);
+    return destination.parent().getId() == DirectoryIds.HISTORY && StagingKeys.isNaturalKey(entry.getFile().getObjectKey())
+            && entry.hasFile() && objectSecond >= removal.getEarliestEpochSecond()
+        ? entry.toBuilder()
+            .setFile(entry.getFile().toBuilder().setConcurrentEpochSecond(objectSecond))
+            .build()
+        : entry;
   }
 
   static long getPlacementTimeMillis(Entry entry) {

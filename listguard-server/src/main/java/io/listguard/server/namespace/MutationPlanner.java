@@ -411,7 +411,7 @@ final class MutationPlanner {
         markRenamed(
             source,
             destination,
-            detached,
+            HistoryPlanner.excludeConcurrentWrites(destination, detached, removal),
             HistoryPlanner.getCoveredSecond(destination, entry, removal));
     inputs.setTombstone(source, removal);
     inputs.setEntry(destination, moved);

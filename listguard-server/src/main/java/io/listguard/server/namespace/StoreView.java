@@ -414,6 +414,13 @@ public final class StoreView {
     return copySecond == 0 ? Math.floorDiv(file.getModificationTimeMillis(), 1000) : copySecond;
   }
 
+  /** Returns whether another object at the key of a retained file may have followed its removal. */
+  public static boolean isConcurrentWrite(FileEntry file, String etag, long epochSecond) {
+    return epochSecond == file.getConcurrentEpochSecond()
+        && epochSecond != 0
+        && !etag.equals(getObjectEtag(file));
+  }
+
   public static String getObjectEtag(FileEntry file) {
     return file.getObjectEtag().isEmpty() ? file.getEtag() : file.getObjectEtag();
   }

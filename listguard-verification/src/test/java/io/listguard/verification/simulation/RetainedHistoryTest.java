@@ -27,7 +27,6 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
-import io.listguard.testing.KnownIssue;
 import io.listguard.verification.history.History;
 import io.listguard.verification.retention.HistoryAnswers;
 import io.listguard.verification.retention.HistoryModel;
@@ -38,6 +37,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases of retention and snapshots that {@link HistorySimulation} does not draw. */
 class RetainedHistoryTest {
@@ -382,24 +383,27 @@ class RetainedHistoryTest {
   }
 
   @Test
-  @KnownIssue(
-      id = "retention-expiry-deletes-write",
-      failure = "the write that followed the overwrite")
-  void retainedOverwriteTakesNoLaterDirectWriteOfTheSameSecond() {
-    overwriteBetweenDirectWrites(/* retained= */ true);
+  void directOverwriteDoesNotAddALaterFileToASnapshot() {
+    putFile("/t/f", "f");
+    createSnapshot("/t", "s");
+    putFile("/t/later", "later");
+    inspector.awaitConvergence();
+    bucket.putObject("t/later", "overwritten");
+    world.runFor(LAG.multipliedBy(2));
+    inspector.startImport();
+    inspector.awaitConvergence();
+
+    assertThat(readFile("/t/later")).isEqualTo("overwritten");
+    assertThat(listKeys("/t/.snapshot/s", ListOptions.RECURSIVE)).containsExactly("f");
   }
 
-  @Test
-  void unretainedOverwriteTakesNoLaterDirectWriteOfTheSameSecond() {
-    overwriteBetweenDirectWrites(/* retained= */ false);
-  }
-
-  private void overwriteBetweenDirectWrites(boolean retained) {
+  /** A retention of 1 s ends before the reconciler has looked at the retained file. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30})
+  void overwriteTakesNoLaterDirectWriteOfTheSameSecond(int keepSeconds) {
     bucket.putObject("shared/other", "other");
     world.runFor(LAG.multipliedBy(2));
-    if (retained) {
-      world.await(history.setRetentionAsync("/shared", Duration.ofSeconds(30)));
-    }
+    world.await(history.setRetentionAsync("/shared", Duration.ofSeconds(keepSeconds)));
     putFile("/shared/first", "starts the upload lease");
     bucket.getControl().configure(Map.of(SimulatorSettings.LAG_MODE.key(), "worst-case"));
     world.runFor(Duration.ofSeconds(1).minusNanos(world.nanoTime() % 1_000_000_000));

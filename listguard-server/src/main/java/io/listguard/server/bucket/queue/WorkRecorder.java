@@ -364,9 +364,13 @@ public record WorkRecorder(
    * before its copy.
    */
   public static ReleasedVersions.Builder getRenamedVersions(Entry file, RenameDates renames) {
-    return StagingKeys.isNaturalKey(file.getFile().getObjectKey())
-        ? getVersionsBefore(file, renames.findFirstRename(file) + 1)
-        : ReleasedVersions.newBuilder();
+    if (!StagingKeys.isNaturalKey(file.getFile().getObjectKey())) {
+      return ReleasedVersions.newBuilder();
+    }
+    long renameSecond = renames.findFirstRename(file);
+    boolean concurrent =
+        renameSecond != 0 && renameSecond == file.getFile().getConcurrentEpochSecond();
+    return getVersionsBefore(file, concurrent ? renameSecond : renameSecond + 1);
   }
 
   /**

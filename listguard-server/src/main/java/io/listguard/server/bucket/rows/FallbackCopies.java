@@ -119,7 +119,9 @@ public record FallbackCopies(RowFinder rows) {
                 copy ->
                     copy.getSourceEpochSecond() >= StoreView.getObjectSecond(file)
                         && copy.getCutoffEpochSecond() >= firstRenameSecond
-                        && !absence.contains(copy.getSourceEpochSecond())))
+                        && !absence.contains(copy.getSourceEpochSecond())
+                        && !StoreView.isConcurrentWrite(
+                            file.getFile(), copy.getSourceEtag(), copy.getSourceEpochSecond())))
         .max(
             Comparator.comparingLong(FallbackCopy::getSourceEpochSecond)
                 .thenComparing(matchesEntry::test)
