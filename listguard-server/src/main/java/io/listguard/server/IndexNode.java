@@ -46,6 +46,7 @@ import io.listguard.server.index.TransactionService;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.proto.PeerRequest;
+import io.listguard.server.namespace.RetentionCosts;
 import io.listguard.server.replication.ReplicaHost;
 import io.listguard.server.replication.ReplicationConfig;
 import io.listguard.server.replication.ReplicationSettings;
@@ -406,7 +407,12 @@ public final class IndexNode {
             .setWireVersions(WireVersions.ACCEPTED_FROM_CLIENTS)
             .addService(
                 RpcService.CLIENT,
-                new BoundedRequestParser(scheduler, services.getMemoryBudget()),
+                new BoundedRequestParser(
+                    scheduler,
+                    services.getMemoryBudget(),
+                    request ->
+                        RetentionCosts.estimateHeapBytes(
+                            request.getMutation(), services.getNamespace().getHistory())),
                 handler));
   }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryCache {
   private record CachedTable(CompletableFuture<HistoryTable> table, ValidInterval validity) {}
 
+  private static final HistoryTable EMPTY_TABLE = new HistoryTable(null);
+
   private final Index index;
   private volatile @Nullable CachedTable cached;
 
@@ -58,6 +60,12 @@ public final class HistoryCache {
                 table.isEmpty() || table.findTrackers(path.get()).isEmpty()
                     ? UnaryOperator.identity()
                     : entry -> Lineages.markNew(entry, table.getRules().getGeneration()));
+  }
+
+  /** Returns the table that this node has read last, which may be outdated. Only for estimates. */
+  HistoryTable getLastTable() {
+    CachedTable known = cached;
+    return known == null ? EMPTY_TABLE : known.table().join();
   }
 
   /** Returns a table with every change that was acknowledged before this call. */

@@ -30,9 +30,11 @@ import java.util.stream.IntStream;
 final class UndeleteSelector {
   private static final int PAGE_SIZE = 2048;
 
-  /** The plan of a move takes about 4 KB, and no memory budget knows the number of moves. */
-  private static final long MAX_ITEM_COUNT =
-      Math.min(MutationStep.MAX_BATCH_STEPS, Runtime.getRuntime().maxMemory() / 4 / 4096);
+  /** The heap that the plan of one move takes. */
+  static final long BYTES_PER_ITEM = 4096;
+
+  static final long MAX_ITEM_COUNT =
+      Math.min(MutationStep.MAX_BATCH_STEPS, Runtime.getRuntime().maxMemory() / 4 / BYTES_PER_ITEM);
 
   private static final Comparator<RemovedItem> REMOVAL_ORDER =
       Comparator.comparingLong(RemovedItem::getTimestamp).thenComparing(RemovedItem::getName);

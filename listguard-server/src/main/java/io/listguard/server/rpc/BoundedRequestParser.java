@@ -22,8 +22,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +81,12 @@ public final class BoundedRequestParser extends AbstractParser<Request>
 
   private final Scheduler scheduler;
   private final MemoryBudget budget;
+  private final ToLongFunction<Request> surchargeEstimator;
 
-  public BoundedRequestParser(Scheduler scheduler, MemoryBudget budget) {
+  /** {@code surchargeEstimator} returns the heap bytes that only the decoded request shows. */
+  public BoundedRequestParser(
+      Scheduler scheduler, MemoryBudget budget, ToLongFunction<Request> surchargeEstimator) {
+    this.surchargeEstimator = surchargeEstimator;
     this.scheduler = scheduler;
     this.budget = budget;
   }
@@ -92,10 +98,32 @@ public final class BoundedRequestParser extends AbstractParser<Request>
     if (bytes.length < MIN_COUNTED_BYTES) {
       return action.apply(PARSER.parseFrom(bytes));
     }
-    long heapBytes = estimateHeapBytes(bytes);
+    return admitAndRun(bytes, estimateHeapBytes(bytes), surchargeEstimator, action);
+  }
+
+  /** A request with a surcharge is admitted again, and waits for that in encoded form too. */
+  private <T> CompletableFuture<T> admitAndRun(
+      byte[] bytes,
+      long heapBytes,
+      ToLongFunction<Request> estimator,
+      Function<Request, CompletableFuture<T>> action)
+      throws InvalidProtocolBufferException {
+    BiFunction<MemoryBudget.Account, Request, CompletableFuture<T>> runner =
+        (account, request) -> {
+          long surchargeBytes = estimator.applyAsLong(request);
+          if (surchargeBytes == 0) {
+            return action.apply(request);
+          }
+          account.close();
+          try {
+            return admitAndRun(bytes, heapBytes + surchargeBytes, unused -> 0, action);
+          } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The request has been decoded before", e);
+          }
+        };
     MemoryBudget.Account small = budget.admitIfSmall(heapBytes);
     if (small != null) {
-      return runWithAccount(small, () -> action.apply(decodeRequest(bytes)));
+      return runWithAccount(small, () -> runner.apply(small, decodeRequest(bytes)));
     }
     long startNanos = scheduler.nanoTime();
     // Most of the time is left for the work after the admission.
@@ -109,7 +137,8 @@ public final class BoundedRequestParser extends AbstractParser<Request>
                 runWithAccount(
                     account,
                     () ->
-                        action.apply(
+                        runner.apply(
+                            account,
                             RequestTimeouts.deductWait(
                                 decodeRequest(bytes), scheduler.nanoTime() - startNanos))));
   }

@@ -26,7 +26,9 @@ class BoundedRequestParserTest {
 
   private BoundedRequestParser createParser(long heapBytes) {
     return new BoundedRequestParser(
-        scheduler, new MemoryBudget(scheduler, heapBytes, /* coreCount= */ 8));
+        scheduler,
+        new MemoryBudget(scheduler, heapBytes, /* coreCount= */ 8),
+        request -> request.getMutation().getBatch().getDeletesCount() * (1L << 20));
   }
 
   private static Request createBatch(int renameCount) {
@@ -48,6 +50,23 @@ class BoundedRequestParserTest {
   void theLargestBatchIsAcceptedWithAHeapOfOneGibibyte() throws IOException {
     Request parsed = createParser(1 << 30).parseFrom(createBatch(250_000).toByteArray());
     assertThat(parsed.getMutation().getBatch().getRenamesCount()).isEqualTo(250_000);
+  }
+
+  @Test
+  void surchargeIsChargedBeforeTheRequestRuns() throws IOException {
+    var parser = createParser(4 << 20);
+    Request.Builder request = createBatch(10).toBuilder().setQueueTimeoutMillis(40_000);
+    request.getMutationBuilder().getBatchBuilder().addDeletesBuilder();
+    byte[] bytes = request.build().toByteArray();
+    var firstReply = new CompletableFuture<Void>();
+    assertThat(parser.parseAndRun(bytes, unused -> firstReply)).isNotDone();
+    var waiting = parser.parseAndRun(bytes, CompletableFuture::completedFuture);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(waiting).isNotDone();
+
+    firstReply.complete(null);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(waiting).isCompleted();
   }
 
   @Test
