@@ -11,7 +11,6 @@ import io.listguard.protocol.wire.HistoryRules;
 import io.listguard.protocol.wire.SnapshotCreation;
 import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.bucket.read.StoreClock;
-import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.namespace.HistoryTable;
 import io.listguard.server.namespace.IndexedDirectory;
@@ -125,17 +124,17 @@ record HistoryEditor(NamespaceService namespace, StoreClock clock) {
   /** Checks the tree, and requires that {@code path} leads to the same directory at the commit. */
   private CompletableFuture<Void> bindSnapshot(
       TreeSnapshot.Builder snapshot, NamespacePath path, Transaction transaction, long timestamp) {
-    Index index = namespace.getIndex();
     return locateDirectory(path, timestamp)
         .thenCompose(
             checked ->
-                SubtreeMeter.findMergedDirectory(index, checked, timestamp)
+                new IndexedTreeCheck(namespace, checked)
+                    .checkTree(transaction, timestamp)
                     .thenCompose(
-                        merged -> {
-                          if (merged.isPresent()) {
-                            throw createImportError(merged.get(), path);
+                        result -> {
+                          if (result.mergedPath().isPresent()) {
+                            throw createImportError(result.mergedPath().get(), path);
                           }
-                          snapshot.setDirectoryId(checked.getId()).setTimestamp(timestamp);
+                          snapshot.setDirectoryId(checked.getId()).setTimestamp(result.timestamp());
                           transaction.requireUnmoved(checked.pathIds(), timestamp);
                           return requireFreeName(checked, transaction, timestamp);
                         }));

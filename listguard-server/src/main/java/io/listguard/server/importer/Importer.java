@@ -31,6 +31,7 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
 import io.listguard.server.index.proto.Removal;
 import io.listguard.server.namespace.DirectoryMode;
+import io.listguard.server.namespace.HistoryRows;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.ModeCache;
 import io.listguard.server.namespace.ModeTable;
@@ -120,6 +121,12 @@ public record Importer(
                         }
                         Transaction transaction = index.beginTransaction();
                         address.put(transaction, task);
+                        if (!task.getShallow()) {
+                          new RowAddress(
+                                  ReconcilerKeys.GLOBAL_PARTITION,
+                                  HistoryRows.getImportedTreeKey(task.getDirectoryId()))
+                              .putEmpty(transaction);
+                        }
                         if (token != 0) {
                           tokenRow.requireAbsent(transaction);
                           tokenRow.putEmpty(transaction);

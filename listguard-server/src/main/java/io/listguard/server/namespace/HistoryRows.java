@@ -68,6 +68,10 @@ public final class HistoryRows {
     return newItemKey(path).add(SEPARATOR);
   }
 
+  public static ByteString getImportedTreeKey(long directoryId) {
+    return Table.IMPORTED_TREE.newKey().add(directoryId).build();
+  }
+
   public static int getDeparturePartition(long directoryId) {
     return DirectoryIds.getLinkPartition(directoryId);
   }

@@ -21,6 +21,7 @@ import io.listguard.protocol.JobDirectories;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
+import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PartitionRequest;
@@ -355,6 +356,83 @@ class RetainedHistoryTest {
 
     assertThat(listKeys("/shared", ListOptions.RECURSIVE)).contains("late", "d/late");
     assertThat(listKeys("/shared/.snapshot/s", ListOptions.RECURSIVE)).containsExactly("f");
+  }
+
+  /** Returns the simulated tasks that the creation of a snapshot of {@code path} takes. */
+  private long countCreationTasks(String path) {
+    long taskCount = world.getScheduledTaskCount();
+    createSnapshot(path, "s" + taskCount);
+    return world.getScheduledTaskCount() - taskCount;
+  }
+
+  @Test
+  void snapshotOfAnIndexedTreeReadsNoSubdirectory() {
+    IntStream.range(0, 300).forEach(number -> bucket.putObject("imported/" + number + "/f", "f"));
+    world.runFor(LAG.multipliedBy(2));
+    world.await(
+        client.sendOverlayAsync(
+            OverlayRequest.newBuilder().setStartImport("/imported").build(), KEEP));
+    world.await(client.createDirectoryAsync("/empty"));
+    world.await(
+        Futures.runAll(
+            IntStream.range(0, 300).boxed().toList(),
+            number -> client.createDirectoriesAsync("/created/" + number)));
+    inspector.awaitConvergence();
+
+    long emptyTaskCount = countCreationTasks("/empty");
+    assertThat(countCreationTasks("/created")).isLessThan(2 * emptyTaskCount);
+    assertThat(countCreationTasks("/imported")).isLessThan(2 * emptyTaskCount);
+    assertThat(listKeys("/imported/.snapshot", ListOptions.RECURSIVE)).hasSize(601);
+  }
+
+  @Test
+  void snapshotIsRefusedUntilAMergedDirectoryThatWasRenamedIntoItsTreeIsImported() {
+    bucket.putObject("shared/d/f", "f");
+    world.runFor(LAG.multipliedBy(2));
+    putFile("/staged/d/f", "f");
+    world.await(client.createDirectoryAsync("/t"));
+    world.await(client.renameAsync("/shared", "/staged/shared"));
+    world.await(client.renameAsync("/staged", "/t/staged"));
+
+    assertRefused(
+        history.createSnapshotAsync("/t", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "/t/staged/shared");
+    assertRefused(
+        history.createSnapshotAsync("/t/staged/shared", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "listguard import");
+    inspector.awaitConvergence();
+    createSnapshot("/t", "s");
+    assertThat(readFile("/t/.snapshot/s/staged/shared/d/f")).isEqualTo("f");
+  }
+
+  @Test
+  void snapshotIsRefusedWhileTheImportOfAnAncestorIsPending() {
+    bucket.putObject("shared/d/f", "f");
+    world.runFor(LAG.multipliedBy(2));
+    putFile("/shared/d/g", "g");
+    inspector.startImport();
+
+    assertRefused(
+        history.createSnapshotAsync("/shared/d", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "listguard import");
+  }
+
+  @Test
+  void snapshotIsRefusedIfAFirstUseImportedOnlyTheTopLevel() {
+    bucket.putObject("adopted/d/f", "f");
+    world.runFor(LAG.multipliedBy(2));
+    world.await(client.adoptAsync("/adopted"));
+    world.runFor(LAG.multipliedBy(3));
+    listKeys("/adopted", ListOptions.CHILDREN);
+    inspector.awaitConvergence();
+
+    assertRefused(
+        history.createSnapshotAsync("/adopted", "s", Duration.ZERO),
+        ErrorCode.PRECONDITION_FAILED,
+        "/adopted/d is read from the bucket");
   }
 
   @Test

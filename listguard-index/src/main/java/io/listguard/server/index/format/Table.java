@@ -71,6 +71,8 @@ public enum Table {
   DEPARTED_ENTRY(117),
   /** File id to FileLocation. */
   FILE_LOCATION(118),
+  /** Partition 0: the id of each directory whose whole tree is imported, or is being imported. */
+  IMPORTED_TREE(119),
   /** The sequence number up to which the partition's log has its deferred prepares. */
   LOGGED_SEQUENCE(30),
   /** Partition 0: exists from before the cluster writes its ownership object. */
