@@ -122,6 +122,9 @@ public class NightlyCommand extends ScenarioCommand {
           "Omits larger queries from --profile partitions, whose sizes are 100, 1000 and 10000 directories.")
   private int maxQuerySize = 10_000;
 
+  @Option(names = "--retention", description = "Keep every deleted file for this time.")
+  private @Nullable Duration retention;
+
   @Option(names = "--no-client-cache", description = "Turn the readers' listing caches off.")
   private boolean noClientCache;
 
@@ -265,6 +268,9 @@ public class NightlyCommand extends ScenarioCommand {
           "--imported-files times --load-factor must be from 0 to %d, not %d"
               .formatted(ImportedTables.MAX_FILE_COUNT, getImportedFileCount()));
     }
+    if (retention != null && (awaitConverged || generator.existingCluster)) {
+      return Optional.of("--retention excludes --await-converged and --existing-cluster");
+    }
     if (maxQuerySize < 100) {
       return Optional.of("--max-query-size must be at least 100, not " + maxQuerySize);
     }
@@ -323,6 +329,9 @@ public class NightlyCommand extends ScenarioCommand {
     CommitProbe.Anomalies guarded = CommitProbe.runOnListGuard(writers, root);
     CommitProbe.checkAnomalies(context, direct, guarded, !hasExternalStore());
 
+    if (retention != null) {
+      context.getClient().getHistoryClient().setRetention("/", retention);
+    }
     workload.preload(generator.getShare((int) getPreloadedFileCount()));
     if (defaults != NightlyProfile.SMALL && !noPreloadWait) {
       // So that the files which the measurement deletes are at their natural keys.
