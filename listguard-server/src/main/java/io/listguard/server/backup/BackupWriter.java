@@ -2,6 +2,7 @@ package io.listguard.server.backup;
 
 import com.google.common.io.FileBackedOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupHeader;
 import io.listguard.protocol.wire.BackupPage;
 import io.listguard.protocol.wire.BackupPageRequest;
@@ -208,6 +209,7 @@ public final class BackupWriter {
             "", "", /* backed= */ true, /* segmented= */ true, Set.of(), new ArrayList<>());
     tasks.startTask(
         () -> copySlots(first.toBuilder().setDirectoryId(DirectoryIds.ROOT).build(), root));
+    tasks.startTask(() -> copyRetainedEntries(first));
     tasks.awaitTasks();
     // Until its hold has run, the objects of a deleted directory have no ownership rows either.
     readPage(first.toBuilder().setHoldEpochSecond(header.getCutoffEpochSecond()).build());
@@ -221,6 +223,22 @@ public final class BackupWriter {
             .setEarlierScanTimestamp(earlierScanTimestamp)
             .build(),
         header.getPartitionCount());
+  }
+
+  /** Writes no page if nothing is retained. */
+  private List<TaskRunner.Task> copyRetainedEntries(BackupPageRequest first) throws IOException {
+    BackupPageRequest request = createRequest(first, DirectoryIds.HISTORY, "");
+    return readPage(request).getSlotsCount() == 0
+        ? List.of()
+        : copySlots(
+            request,
+            new Directory(
+                NamespacePath.HISTORY.toPrefix(),
+                "",
+                /* backed= */ false,
+                /* segmented= */ false,
+                Set.of(),
+                new ArrayList<>()));
   }
 
   private PendingImports listPendingImports() throws IOException {

@@ -232,6 +232,12 @@ final class BucketContents {
         : laterIfForeign;
   }
 
+  /** Unlike {@link #isWrittenAfterBackup}, it sends no request. */
+  boolean mayFollowBackup(ObjectSummary object) {
+    return object.lastModified().getEpochSecond() >= header.getStartEpochSecond()
+        || header.containsCutoffsByKey(object.key());
+  }
+
   /** Returns whether {@code object} precedes the backup, and became a file only afterwards. */
   boolean isImportedAfterBackup(ObjectSummary object) {
     return object.etag().equals(importedEtagsByKey.get(object.key()));

@@ -1,5 +1,6 @@
 package io.listguard.server.backup;
 
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupSlot;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
@@ -16,7 +17,9 @@ final class PendingFiles {
 
   /** Passes the natural key and the entry of each to {@code visitor}. */
   static void visitFiles(Path file, BiConsumer<String, FileEntry> visitor) throws IOException {
-    Map<Long, String> prefixes = new HashMap<>(Map.of(DirectoryIds.ROOT, ""));
+    Map<Long, String> prefixes =
+        new HashMap<>(
+            Map.of(DirectoryIds.ROOT, "", DirectoryIds.HISTORY, NamespacePath.HISTORY.toPrefix()));
     BackupReader.readFile(
         file,
         page -> {

@@ -75,9 +75,10 @@ public final class Restore {
     this.connection = connection;
     this.retainedObjects = retainedObjects;
     this.header = header;
-    this.report = report;
     bucket =
         new BucketContents(connection, header, retainedObjects::listTombstones, Long.MAX_VALUE);
+    var movedObjects = new MovedObjectFinder(bucket);
+    this.report = report.andThen(movedObjects::addDifference);
     lostAndFoundName =
         "lost+found-"
             + takeover.getOwnershipKey().substring(BackupSupport.OWNERSHIP_PREFIX.length());
@@ -89,10 +90,16 @@ public final class Restore {
                     .sendRequest(BackupRequest.newBuilder().setWritePage(page))
                     .getDirectoryId(),
             copier);
-    root = DirectoryRestore.openRoot(rootTarget, bucket, report);
+    root = DirectoryRestore.openRoot(rootTarget, bucket, this.report);
     history =
         new HistoryRestore(
-            connection, bucket, rootTarget.openHistory(), "/" + lostAndFoundName, report);
+            connection,
+            bucket,
+            rootTarget.openHistory(),
+            "/" + lostAndFoundName,
+            movedObjects,
+            copier,
+            report);
     tasks = new TaskRunner(connection.getExecutor());
   }
 
@@ -260,7 +267,7 @@ public final class Restore {
         file,
         page -> {
           bucket.addRows(page);
-          history.addRows(page.getRows());
+          history.addPage(page);
           List<RetainedKey> keys = page.getRows().getRetainedKeysList();
           if (keys.isEmpty()) {
             return;
@@ -319,7 +326,7 @@ public final class Restore {
               tops.add(takeDirectory(incomplete, id, file));
             }
             segmentTasks.startTask(() -> restoreSubtrees(segments, page.getSegment(), tops));
-          } else if (!page.hasRows()) {
+          } else if (!page.hasRows() && !history.containsPage(page)) {
             DirectoryRestore directory = takeDirectory(incomplete, page.getDirectoryId(), file);
             directory.addPage(page, incomplete::put);
             if (page.hasNextRequest()) {

@@ -3,10 +3,11 @@ package io.listguard.server.backup;
 import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.objectstore.ObjectStore;
-import io.listguard.objectstore.ObjectSummary;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.wire.BackupRequest;
+import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.protocol.wire.SnapshotMember;
 import io.listguard.protocol.wire.SnapshotPage;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,10 +30,10 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Restores each snapshot for all of whose files the new index has an entry with the same length and
  * ETag: at the file's object key in the backup, at its path, among the retained objects, or among
- * the files whose copies were pending.
+ * the files whose copies were pending. The caller retains a copy of any other file.
  */
 final class SnapshotRestore {
-  private record Content(long length, String etag) {}
+  record Content(long length, String etag) {}
 
   private record TrackedContent(String trackedPath, Content content) {}
 
@@ -41,6 +43,7 @@ final class SnapshotRestore {
   private final Map<TrackedContent, String> pendingKeysByContent = new HashMap<>();
   private final SetMultimap<String, Long> generationsByItemName = HashMultimap.create();
   private final Set<Long> lostGenerations = new HashSet<>();
+  private final Map<List<Content>, Entry> missingFilesByContents = new LinkedHashMap<>();
 
   SnapshotRestore(BackupConnection connection) {
     this.connection = connection;
@@ -55,10 +58,10 @@ final class SnapshotRestore {
     return !snapshotsByGeneration.isEmpty();
   }
 
-  /** {@code key} is the natural key of the object's entry. */
-  void addRetainedObject(String key, ObjectSummary object) {
-    if (hasSnapshots()) {
-      retainedKeysByContent.putIfAbsent(new Content(object.size(), object.etag()), key);
+  /** {@code key} is the natural key of the retained entry of {@code file}. */
+  void addRetainedFile(String key, FileEntry file) {
+    if (hasSnapshots() && Utf8.encodedLength(key) <= ObjectStore.MAX_KEY_BYTES) {
+      retainedKeysByContent.putIfAbsent(new Content(file.getLength(), file.getEtag()), key);
     }
   }
 
@@ -86,25 +89,7 @@ final class SnapshotRestore {
         });
   }
 
-  /** Returns the objects of the files of {@code page} that have no entry and no retained copy. */
-  List<ObjectSummary> findUnreferencedObjects(SnapshotPage page, BucketContents bucket) {
-    List<ObjectSummary> objects = new ArrayList<>();
-    if (snapshotsByGeneration.containsKey(page.getSnapshot().getGeneration())) {
-      for (SnapshotMember member : page.getMembersList()) {
-        FileEntry file = member.getEntry().getFile();
-        ObjectSummary object = bucket.findUnreferenced(file.getObjectKey());
-        if (object != null
-            && file.getLength() > 0
-            && listContents(file).contains(new Content(object.size(), object.etag()))
-            && listContents(file).stream().noneMatch(retainedKeysByContent::containsKey)) {
-          objects.add(object);
-        }
-      }
-    }
-    return objects;
-  }
-
-  private static List<Content> listContents(FileEntry file) {
+  static List<Content> listContents(FileEntry file) {
     return List.of(
         new Content(file.getLength(), StoreView.getObjectEtag(file)),
         new Content(file.getLength(), file.getEtag()));
@@ -122,12 +107,31 @@ final class SnapshotRestore {
     return keys;
   }
 
+  /**
+   * Restores the snapshots in the backup {@code file}, and returns one file for each content that
+   * has no entry. A later call restores the snapshots that lacked such a file again.
+   */
+  @CanIgnoreReturnValue
+  List<Entry> restoreSnapshots(Path file) throws IOException {
+    Set<Long> generations =
+        Set.copyOf(lostGenerations.isEmpty() ? snapshotsByGeneration.keySet() : lostGenerations);
+    lostGenerations.clear();
+    missingFilesByContents.clear();
+    BackupReader.readFile(
+        file,
+        page -> {
+          if (generations.contains(
+              page.getRows().getSnapshotPage().getSnapshot().getGeneration())) {
+            restorePage(page.getRows().getSnapshotPage());
+          }
+        });
+    return List.copyOf(missingFilesByContents.values());
+  }
+
   /** Pages must be restored one at a time, because snapshots share their files. */
-  void restorePage(SnapshotPage backedUp) throws IOException {
+  private void restorePage(SnapshotPage backedUp) throws IOException {
     long generation = backedUp.getSnapshot().getGeneration();
-    if (!snapshotsByGeneration.containsKey(generation) || lostGenerations.contains(generation)) {
-      return;
-    }
+
     SnapshotPage.Builder page =
         backedUp.toBuilder().addAllRestoredGenerations(snapshotsByGeneration.keySet());
     for (SnapshotMember.Builder member : page.getMembersBuilderList()) {
@@ -145,6 +149,13 @@ final class SnapshotRestore {
             .getSnapshotPage();
     if (!result.hasSnapshot()) {
       lostGenerations.add(generation);
+      result
+          .getMembersList()
+          .forEach(
+              member ->
+                  missingFilesByContents.putIfAbsent(
+                      listContents(member.getEntry().getFile()), member.getEntry()));
+      return;
     }
     for (SnapshotMember member : result.getMembersList()) {
       NamespacePath path = NamespacePath.parseInternal(member.getCandidatePaths(0));

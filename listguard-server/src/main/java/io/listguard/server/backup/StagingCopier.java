@@ -115,6 +115,12 @@ final class StagingCopier {
     }
   }
 
+  /** Returns {@code file} with a copy of its object, which stays where it is. */
+  Entry duplicateFile(Entry file) throws IOException {
+    hasCopied = true;
+    return connection.callStore(store -> new PageCopy(store).copyFiles(List.of(file))).get(0);
+  }
+
   /** Returns once the store shows every copy. */
   void awaitCopies() {
     if (hasCopied) {

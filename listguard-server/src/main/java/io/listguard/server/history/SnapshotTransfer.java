@@ -103,7 +103,10 @@ public record SnapshotTransfer(NamespaceService namespace) {
         Math.floorMod(ordinal, partitionCount));
   }
 
-  /** Returns the page with the path of each file's entry. It writes nothing if a file has none. */
+  /**
+   * Returns the page with the path of each file's entry. If a file has none, it writes nothing, and
+   * returns only such files, without a snapshot.
+   */
   public CompletableFuture<SnapshotPage> writePage(
       SnapshotPage page, Consumer<Transaction> precondition) {
     Index index = namespace.getIndex();
@@ -115,15 +118,23 @@ public record SnapshotTransfer(NamespaceService namespace) {
                     page.getMembersList(), member -> findFile(page.getSnapshot(), member, now)))
         .thenComposeAsync(
             files -> {
+              var missing = SnapshotPage.newBuilder();
+              for (int i = 0; i < files.size(); i++) {
+                if (files.get(i).isEmpty()
+                    && page.getMembers(i).getEntry().getFile().getLength() > 0) {
+                  missing.addMembers(page.getMembers(i));
+                }
+              }
+              if (missing.getMembersCount() > 0) {
+                return completedFuture(missing.build());
+              }
               Transaction transaction = index.beginTransaction();
               precondition.accept(transaction);
               var result = SnapshotPage.newBuilder();
               for (int i = 0; i < files.size(); i++) {
                 SnapshotMember member = page.getMembers(i);
                 Optional<Location.File> file = files.get(i);
-                if (file.isEmpty() && member.getEntry().getFile().getLength() > 0) {
-                  return completedFuture(SnapshotPage.getDefaultInstance());
-                }
+
                 writeMember(transaction, page, member, file);
                 file.ifPresent(
                     found ->

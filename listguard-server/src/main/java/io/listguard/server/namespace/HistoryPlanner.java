@@ -166,8 +166,10 @@ final class HistoryPlanner {
   /** Returns {@code entry} as one whose move takes no other object of its own object's second. */
   static Entry excludeConcurrentWrites(Position destination, Entry entry, Removal removal) {
     long objectSecond = StoreView.getObjectSecond(entry);
-    return destination.parent().getId() == DirectoryIds.HISTORY && StagingKeys.isNaturalKey(entry.getFile().getObjectKey())
-            && entry.hasFile() && objectSecond >= removal.getEarliestEpochSecond()
+    return destination.parent().getId() == DirectoryIds.HISTORY
+            && StagingKeys.isNaturalKey(entry.getFile().getObjectKey())
+            && entry.hasFile()
+            && objectSecond >= removal.getEarliestEpochSecond()
         ? entry.toBuilder()
             .setFile(entry.getFile().toBuilder().setConcurrentEpochSecond(objectSecond))
             .build()

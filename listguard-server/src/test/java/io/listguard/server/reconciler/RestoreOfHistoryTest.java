@@ -22,7 +22,6 @@ import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.history.SnapshotService;
 import io.listguard.server.index.format.Table;
-import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -305,12 +304,7 @@ class RestoreOfHistoryTest {
                 .getRemovalsList())
         .hasSize(2)
         .allMatch(item -> item.getSnapshotGenerationsCount() == 1);
-    Difference retained =
-        differences.stream()
-            .filter(found -> found.objectKey().equals("w/t/b"))
-            .findFirst()
-            .orElseThrow();
-    undelete(retained.path(), "/w/b");
+    undelete("/w/t/b", "/w/b");
     awaitSweep();
     assertThat(fixture.bucket.getContents()).containsEntry("w/b", "b");
     assertThat(readSnapshot("s")).isEqualTo(Map.of("a", "a", "b", "b", "empty/", ""));
@@ -373,15 +367,85 @@ class RestoreOfHistoryTest {
         .isEqualTo(expectedKeys);
   }
 
-  @Test
-  @KnownIssue(id = "restore-of-pending-retention", failure = "removed paths after the restore")
-  void removalWhoseCopyWasPendingKeepsItsPath() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"/w/t/a", "/w/t"})
+  void removalWhoseCopyWasPendingKeepsItsPath(String path) throws IOException {
     awaitSweep();
-    fixture.deletePath("/w/t/a");
+    fixture.putFile("/w/t/staged", "staged");
+    fixture.putFile("/w/t/zero", "");
+    fixture.deletePath(path);
+    List<String> keys = fixture.listKeys();
     writeBackup();
     restoreBackup();
 
-    assertThat(listRemovedPaths()).as("removed paths after the restore").containsExactly("/w/t/a");
+    // As after a pending rename, the marker at the old key is an orphan.
+    assertThat(differences).allMatch(found -> found.objectKey().equals("w/t/empty/"));
+    assertThat(fixture.listKeys())
+        .filteredOn(key -> !key.startsWith(LOST_AND_FOUND.substring(1)))
+        .isEqualTo(keys);
+    assertThat(listRemovedPaths()).containsExactly(path);
+    assertThat(fixture.bucket.getContents()).doesNotContainKey("w/t/a");
+    undelete(path, path);
+    if (!differences.isEmpty()) {
+      fixture.deletePath(LOST_AND_FOUND);
+    }
+    fixture.assertConvergesTo(
+        Map.of(
+            "w/t/a", "a", "w/t/b", "b", "w/t/staged", "staged", "w/t/zero", "", "w/t/empty/", ""));
+  }
+
+  @Test
+  void pendingRemovalOfAMergedDirectoryKeepsItsPath() throws IOException {
+    fixture.bucket.putObject("shared/t/d/f", "f");
+    fixture.bucket.putObject("shared/other", "other");
+    awaitSweep();
+    sendHistory("/shared", HistoryRequest.newBuilder().setSetKeepSeconds(3600));
+    fixture.deletePath("/shared/t");
+    writeBackup();
+    restoreBackup();
+
+    assertThat(fixture.listKeys()).noneMatch(key -> key.startsWith("shared/t"));
+    undelete("/shared/t", "/shared/u");
+    awaitSweep();
+    assertThat(fixture.bucket.getContents())
+        .containsEntry("shared/u/d/f", "f")
+        .doesNotContainKey("shared/t/d/f");
+  }
+
+  /** The last destination is in the merged root, so the restore gives its files no entries. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/w/t/d", "/w/moved", "/moved"})
+  void snapshotIsRestoredAfterARenameThatFollowedTheBackup(String destination) throws IOException {
+    createSnapshot("s");
+    awaitSweep();
+    writeBackup();
+    fixture.createDirectory(destination);
+    fixture.renamePath("/w/t/a", destination + "/renamed");
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(fixture.listKeys())
+        .contains(destination.substring(1) + "/renamed")
+        .doesNotContain("w/t/a");
+    fixture.deletePath(destination);
+    awaitSweep();
+    assertThat(readSnapshot("s")).isEqualTo(Map.of("a", "a", "b", "b", "empty/", ""));
+  }
+
+  /** Swapped files move through staging keys, and the cluster stops at each stage of that. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void snapshotIsRestoredAfterASwapThatFollowedTheBackup(int stage) throws IOException {
+    createSnapshot("s");
+    awaitSweep();
+    writeBackup();
+    fixture.renamePath("/w/t/a", "/w/t/c");
+    fixture.renamePath("/w/t/b", "/w/t/a");
+    fixture.renamePath("/w/t/c", "/w/t/b");
+    fixture.world.runFor(LAG.multipliedBy(stage * 3L).dividedBy(2));
+    restoreBackup();
+
+    assertThat(readSnapshot("s")).isEqualTo(Map.of("a", "a", "b", "b", "empty/", ""));
   }
 
   @Test

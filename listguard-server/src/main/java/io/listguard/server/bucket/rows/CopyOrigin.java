@@ -46,8 +46,17 @@ public record CopyOrigin(long hash) {
   }
 
   public boolean matchesStamp(ObjectHead head) {
-    String stamp = head.metadata().userMetadata().getOrDefault(ObjectWriter.STAMP_NAME, "");
-    return stamp.matches("[0-9a-f]{1,16}")
-        && ((Long.parseUnsignedLong(stamp, 16) ^ hash) & STAMP_MASK) == 0;
+    return parseStampedHalf(head).equals(Optional.of(toStampedHalf()));
+  }
+
+  public CopyOrigin toStampedHalf() {
+    return new CopyOrigin(hash & STAMP_MASK);
+  }
+
+  /** Returns the {@link #toStampedHalf} of the origin of a copy. */
+  public static Optional<CopyOrigin> parseStampedHalf(ObjectHead head) {
+    return Optional.ofNullable(head.metadata().userMetadata().get(ObjectWriter.STAMP_NAME))
+        .filter(stamp -> stamp.matches("[0-9a-f]{1,16}"))
+        .map(stamp -> new CopyOrigin(Long.parseUnsignedLong(stamp, 16)).toStampedHalf());
   }
 }
