@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A client names a MinIO server that holds a copy of the bucket, ownership object included. Its overwrite is acknowledged,
 and the cluster's clients can read neither version (P18). CONTROL=1 leaves .listguard/ out of the copy. Requires minio on PATH."""
-from gateway_support import *
+from library.gateway import *
 
 
 def check_bucket_copy(cluster, prefix):

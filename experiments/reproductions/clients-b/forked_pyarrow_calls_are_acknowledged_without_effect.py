@@ -4,7 +4,7 @@ values, and the gateway acknowledges the later workers' calls as retries without
 CONTROL=1 starts the workers with "spawn". Arguments are passed to `cluster start`."""
 import multiprocessing
 import pyarrow.fs
-from gateway_support import *
+from library.gateway import *
 
 
 def create_file_system(environment):

@@ -3,7 +3,7 @@
 payload, so a write with other bytes counts as a retry too (P12, P18). CONTROL=1 starts the workers with "spawn". Requires openssl."""
 import pyarrow.fs
 from forked_pyarrow_calls_are_acknowledged_without_effect import run_worker
-from gateway_support import *
+from library.gateway import *
 
 
 def create_file_system(environment, port, certificate):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A loop sends its last key as start-after until a page is empty. A rename after its last nonempty page makes it list one file
 under both names, without a pause or an error (P6, P74). CONTROL=1 renames after a truncated page, which is detected."""
-from gateway_support import *
+from library.gateway import *
 
 
 def check_paging(cluster, prefix):

@@ -7,7 +7,7 @@ javac -proc:none -cp "$(ls "${SPARK_JARS:?set SPARK_JARS}"/hadoop-client-api-*)"
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
 from pyspark.sql import SparkSession
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 spark = SparkSession.builder.config("spark.sql.sources.outputCommitterClass", "ExternalStagingCommitter").getOrCreate()
 row_counts = []

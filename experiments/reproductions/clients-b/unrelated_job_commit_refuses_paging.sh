@@ -6,8 +6,8 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
 from pyspark.sql import SparkSession
-from gateway_support import Cluster
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.gateway import Cluster
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 client = Cluster(os.environ.get("CLUSTER_DIRECTORY") or os.environ["WORK_DIRECTORY"] + "/cluster").create_client()
 prefix = ROOT_URI.split("/", 3)[3] + "/warehouse/orders/"

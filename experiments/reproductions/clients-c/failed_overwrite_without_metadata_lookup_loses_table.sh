@@ -4,7 +4,7 @@
 source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
-from spark_support import IS_CONTROL, ROOT_URI, create_session, print_result, read_ids
+from library.spark import IS_CONTROL, ROOT_URI, create_session, print_result, read_ids
 
 spark = create_session()
 spark.conf.set("spark.sql.streaming.fileStreamSink.ignoreMetadata", not IS_CONTROL)

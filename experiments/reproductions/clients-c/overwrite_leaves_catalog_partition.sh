@@ -4,7 +4,7 @@
 source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
-from spark_support import IS_CONTROL, SuspendedJob, create_session, print_result, read_ids
+from library.spark import IS_CONTROL, SuspendedJob, create_session, print_result, read_ids
 
 spark = create_session()
 spark.sql("CREATE TABLE events (id LONG, day LONG) USING parquet PARTITIONED BY (day)")

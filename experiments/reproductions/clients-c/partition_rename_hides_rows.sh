@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
-from spark_support import IS_CONTROL, ROOT_URI, create_session, print_result, read_ids
+from library.spark import IS_CONTROL, ROOT_URI, create_session, print_result, read_ids
 
 spark = create_session()
 column, ids = "day" if IS_CONTROL else "Day", []

@@ -3,7 +3,7 @@
 boto3's retry gets 412, although the copy has replaced its destination (P76). CONTROL=1 delivers the reply."""
 from botocore.exceptions import ClientError
 
-from gateway_support import IS_CONTROL, check_result, run_case
+from library.gateway import IS_CONTROL, check_result, run_case
 from retry_support import create_boto_client, start_proxy
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The reply to DeleteObject of `table/` is lost. Another client sees the directory gone and creates it again.
 boto3's retry then deletes the new directory (P3, P16). CONTROL=1 delivers the reply."""
-from gateway_support import IS_CONTROL, check_result, run_case
+from library.gateway import IS_CONTROL, check_result, run_case
 from retry_support import create_boto_client, start_proxy
 
 

@@ -6,7 +6,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 from concurrent.futures import ThreadPoolExecutor
-from spark_support import IS_CONTROL, create_session, describe_outcome, print_result, read_ids
+from library.spark import IS_CONTROL, create_session, describe_outcome, print_result, read_ids
 
 spark = create_session()
 other_session = spark.newSession()

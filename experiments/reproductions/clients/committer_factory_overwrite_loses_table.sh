@@ -8,7 +8,7 @@ cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
 import pathlib
 from pyspark.sql import SparkSession
-from spark_support import ROOT_URI, print_result
+from library.spark import ROOT_URI, print_result
 
 spark = SparkSession.builder.getOrCreate()
 spark.range(3).write.json(f"{ROOT_URI}/events")

@@ -2,7 +2,7 @@
 """A read must reflect an acknowledged rename (P12, P76). A renamed file keeps its older date, so a GET with
 If-Modified-Since answers 304 for a replaced file. CONTROL=1 replaces the file with CopyObject."""
 import time
-from gateway_support import IS_CONTROL, check_result, run_case
+from library.gateway import IS_CONTROL, check_result, run_case
 
 
 def read_after_replacement(cluster, prefix):

@@ -6,7 +6,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster
 REPOSITORY=$HOME/.m2/repository
 : "${HADOOP_JARS:=$(ls "$REPOSITORY"/org/apache/hadoop/hadoop-client-{api,runtime}/3.5.0/*.jar "$SPARK_JARS"/{slf4j-api,commons-logging}* | tr '\n' ':')}"
-PUT_OBJECT='import os, sys, gateway_support
+PUT_OBJECT='import os, sys, library.gateway as gateway_support
 store = gateway_support.S3Client(os.environ["LISTGUARD_STORE_ENDPOINT"].removeprefix("http://"), os.environ)
 store.send_request("HEAD", sys.argv[1])  # As S3A does before a create. The store caches the 404.
 store.put_object(sys.argv[1])'

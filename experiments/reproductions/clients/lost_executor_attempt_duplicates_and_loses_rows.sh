@@ -7,7 +7,7 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 from pyspark.sql import SparkSession
 from executor_kill_support import delay_executor_replies, kill_executors_after_task_commit
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 ROW_COUNT = 10_000
 spark = delay_executor_replies(SparkSession.builder).getOrCreate()

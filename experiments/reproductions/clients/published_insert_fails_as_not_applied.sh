@@ -6,7 +6,7 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 from pyspark.sql import SparkSession
 from outage_support import IndexProxy
-from spark_support import IS_CONTROL, ROOT_URI, SuspendedJob, print_result
+from library.spark import IS_CONTROL, ROOT_URI, SuspendedJob, print_result
 
 proxy = IndexProxy()
 spark = SparkSession.builder.config("spark.hadoop.fs.listguard.endpoints", proxy.endpoints).getOrCreate()

@@ -2,7 +2,7 @@
 """A PutObject with neither Content-Length nor Transfer-Encoding must be refused (S3: 411 MissingContentLength).
 The gateway answers 200 and replaces the file with an empty one. CONTROL=1 sends Content-Length."""
 import socket
-from gateway_support import IS_CONTROL, check_result, run_case
+from library.gateway import IS_CONTROL, check_result, run_case
 
 
 def put_without_length(cluster, prefix):

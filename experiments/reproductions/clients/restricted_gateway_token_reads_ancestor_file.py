@@ -2,7 +2,7 @@
 """A key pair has at most the rights of gateway.token (P102, P105). If that token may read DIR/secret/public and DIR/secret
 is a file, the gateway returns its bytes. CONTROL=1 grants a path that is not under the file's name."""
 import os, re, socket, subprocess, tempfile, time
-from gateway_support import IS_CONTROL, S3Client, check_result, run_case
+from library.gateway import IS_CONTROL, S3Client, check_result, run_case
 
 
 def read_ancestor_file(cluster, prefix):

@@ -7,7 +7,7 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import time
 from pyspark.sql import SparkSession
-from spark_support import IS_CONTROL, ROOT_URI, SuspendedJob, print_result
+from library.spark import IS_CONTROL, ROOT_URI, SuspendedJob, print_result
 
 spark = SparkSession.builder.getOrCreate()
 assert spark.version >= "4", spark.version

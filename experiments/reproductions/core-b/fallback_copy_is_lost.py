@@ -5,8 +5,8 @@ FAULT=lag (default): the fallback copies are listed up to 6 L late. FAULT=errors
 CONTROL=1 omits the fault.
 """
 import os, time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 FAULT, NO_FAULT = {"errors": ("error-rate=0.1", "error-rate=0"),
                    "lag": (f"list-lag={6 * LAG_SECONDS}s", f"list-lag={LAG_SECONDS}s")}[os.environ.get("FAULT", "lag")]

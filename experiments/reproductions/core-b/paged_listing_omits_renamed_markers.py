@@ -2,7 +2,7 @@
 """The second page of a gateway listing must keep the markers of a renamed directory. CONTROL=1 omits the rename."""
 import time
 import xml.etree.ElementTree as ElementTree
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario
 
 
 def check_cluster(cluster):

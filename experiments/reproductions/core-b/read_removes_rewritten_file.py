@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A producer deletes and rewrites imported files, which a client then reads. Each must stay listed. CONTROL=1 omits the reads."""
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 
 def check_cluster(cluster):

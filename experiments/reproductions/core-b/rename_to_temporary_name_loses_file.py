@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A producer's file is renamed once, to a temporary name, and its key is reused 8.7 L later. CONTROL=1 uses an ordinary name."""
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario
 
 
 def check_cluster(cluster):

@@ -4,8 +4,8 @@
 Each renamed file must keep its bytes, and each new object must stay in the bucket. CONTROL=1 keeps the directories below the split threshold.
 """
 import collections, threading, time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario
 
 DIRECTORY_COUNT, FILE_COUNT = (8, 24) if IS_CONTROL else (4, 48)
 

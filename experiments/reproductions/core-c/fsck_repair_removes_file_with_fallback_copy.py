@@ -4,14 +4,14 @@
 Each file is readable from its fallback copy, and must stay so. CONTROL=1 runs fsck without --repair.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario, wait_until
 
 NAMES = ["overwritten", "deleted"]
 
 
 def check_cluster(cluster):
-    bridge, root = Bridge(cluster), create_root_name()
+    bridge, root = Bridge(cluster, timeout_seconds=60), create_root_name()
     for name in [*NAMES, "keep"]:
         cluster.store.put_object(f"{root}/in/{name}", b"first")
     time.sleep(2 * LAG_SECONDS)

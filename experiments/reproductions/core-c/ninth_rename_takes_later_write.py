@@ -4,14 +4,14 @@
 The file must keep its bytes, and the later write must stay at its key. CONTROL=1 makes only 3 more renames.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario, wait_until
 
 RENAME_COUNT = 3 if IS_CONTROL else 9
 
 
 def check_cluster(cluster):
-    bridge, root = Bridge(cluster), "/" + create_root_name()
+    bridge, root = Bridge(cluster, timeout_seconds=60), "/" + create_root_name()
     is_idle, key = lambda: bridge.send_call("get_backlog", root)[:2] == ["OK", "0"], f"{root[1:]}/in/file"
     cluster.store.put_object(key, b"first")
     wait_until(lambda: bridge.send_call("import", root)[0] == "OK", 2 * LAG_SECONDS)

@@ -4,8 +4,8 @@
 The file is readable before the second rename, and must keep its bytes after it. CONTROL=1 renames it to a third name instead.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, SetupError, create_root_name, map_concurrently, run_scenario, wait_until
 
 # A direct delete under a renamed merged directory is the known issue K3.
 CASES = [(state, unit, action) for state in ("merged", "imported") for unit in ("file", "directory") for action in ("delete", "overwrite")
@@ -13,7 +13,7 @@ CASES = [(state, unit, action) for state in ("merged", "imported") for unit in (
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(case):
         (state, unit, action), root = case, "/" + create_root_name()

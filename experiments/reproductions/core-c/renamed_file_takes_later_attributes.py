@@ -4,14 +4,14 @@
 Each renamed file must keep its metadata. CONTROL=1 writes other bytes.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 FILE_COUNT = 24
 
 
 def check_cluster(cluster):
-    bridge, root = Bridge(cluster), create_root_name()
+    bridge, root = Bridge(cluster, timeout_seconds=60), create_root_name()
     map_concurrently(lambda index: cluster.store.put_object(f"{root}/in/{index}", b"same", {"x-amz-meta-job": "first"}), range(FILE_COUNT))
     time.sleep(2 * LAG_SECONDS)
     bridge.require_call("rename", f"/{root}/in", f"/{root}/out")

@@ -4,14 +4,14 @@
 Once idle, the committed directory must have only the file that was not deleted. CONTROL=1 lets the next job write other keys.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 NAMES = [f"attempt-0-part-{index}" for index in range(20)]
 
 
 def check_cluster(cluster):
-    bridge, root = Bridge(cluster), create_root_name()
+    bridge, root = Bridge(cluster, timeout_seconds=60), create_root_name()
     map_concurrently(lambda name: cluster.store.put_object(f"{root}/staging/{name}", b"half-written"), NAMES)
     cluster.store.put_object(f"{root}/staging/attempt-1-part-0", b"complete")
     time.sleep(2 * LAG_SECONDS)

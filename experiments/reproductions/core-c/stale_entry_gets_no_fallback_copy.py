@@ -4,14 +4,14 @@
 The renamed file must have the bytes from before the rename. CONTROL=1 omits the first overwrite.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 EXPECTED_TEXT = "first" if IS_CONTROL else "second"
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(unit):
         root = "/" + create_root_name()

@@ -1,7 +1,7 @@
 """Starts, signals and inspects the index nodes of a local cluster, also nodes that are added later."""
 import json, os, pathlib, re, resource, shutil, signal, subprocess, time, urllib.request
 
-from cluster_support import Cluster, wait_until
+from cluster_parameters import Cluster, wait_until
 
 BASE_PORT, LISTGUARD = int(os.environ["BASE_PORT"]), os.environ["LISTGUARD"]
 

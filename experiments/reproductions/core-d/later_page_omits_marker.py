@@ -5,8 +5,8 @@ The pages are one snapshot, so they must equal the listing from before. CONTROL=
 """
 import itertools, os, time
 import xml.etree.ElementTree as ElementTree
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 CASES = list(itertools.product(os.environ.get("OPERATIONS", "rename,swap,delete").split(","), (0, 1, 2, 4, 6)))
 
@@ -17,7 +17,7 @@ def read_page(cluster, query):
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(case):
         (operation, pause_lag_bounds), root = case, create_root_name()

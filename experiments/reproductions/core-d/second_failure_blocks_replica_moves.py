@@ -7,7 +7,7 @@ CONTROL=1 kills the second node after its moves have ended.
 """
 import os, pathlib, signal, struct, subprocess, sys, tempfile, time, traceback
 from cluster_nodes import BASE_PORT, LISTGUARD, Nodes
-from cluster_support import IS_CONTROL, SetupError, wait_until
+from cluster_parameters import IS_CONTROL, SetupError, wait_until
 
 MODE, TIMEOUT_SECONDS, CONFIGURATION_RECORD_TYPE = os.environ.get("MODE", "replace"), int(os.environ.get("TIMEOUT_SECONDS", 75)), 2
 IS_REBUILD, REBUILD_DELAY_SECONDS = MODE != "replace", 10

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Node 0 is killed during `node replace 2 3`, when only node 2 has the new configuration. CONTROL=1 kills it 3 s later."""
 import asyncio, contextlib, struct, subprocess, threading, time
-from replication_support import BASE_PORT, CONTROL, LISTGUARD, print_step, require_setup, run_case, wait_until
+from library.replication import BASE_PORT, CONTROL, LISTGUARD, print_step, require_setup, run_case, wait_until
 
 DELAY_SECONDS, RECORD_HEADER, CONFIGURATION_TYPE = .2, struct.Struct(">IIIBHQQ"), 2
 loop = asyncio.new_event_loop()

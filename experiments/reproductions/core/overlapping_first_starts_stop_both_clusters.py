@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A second cluster first starts within the lag bound of the first, and is stopped as the runbook says. CONTROL=1 starts it after the bound."""
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, SetupError, run_scenario, wait_until
+from library.bridge import Bridge
+from library.scenario import IS_CONTROL, SetupError, run_scenario, wait_until
 from ownership_support import start_second_cluster
 
 LAG_SECONDS = 40

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The ownership object is deleted as S3A does it: DELETE, then a marker for the emptied directory. CONTROL=1 omits the marker."""
 import time
-from cluster_support import IS_CONTROL, SetupError, run_scenario, wait_until
+from library.scenario import IS_CONTROL, SetupError, run_scenario, wait_until
 
 PREFIX = ".listguard/owners/"
 

@@ -1,6 +1,6 @@
 """Starts a second cluster on the first one's bucket."""
 import contextlib, os
-from cluster_support import Cluster
+from library.scenario import Cluster
 
 
 @contextlib.contextmanager

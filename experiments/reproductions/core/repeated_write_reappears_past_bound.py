@@ -2,8 +2,8 @@
 """A directory whose marker the reconciler wrote twice is listed again after its delete. CONTROL=1 keeps the lag within the bound."""
 import collections, time
 from concurrent.futures import ThreadPoolExecutor
-from bridge import Bridge
-from cluster_support import IS_CONTROL, SetupError, run_scenario
+from library.bridge import Bridge
+from library.scenario import IS_CONTROL, SetupError, run_scenario
 
 DIRECTORY_COUNT = 100
 

@@ -4,7 +4,7 @@
 CONTROL=1 creates other directories during the pause.
 """
 import itertools, threading
-from gateway_support import *
+from library.gateway import *
 
 
 def run_trials(cluster, prefix):

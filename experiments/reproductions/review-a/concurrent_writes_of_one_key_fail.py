@@ -5,7 +5,7 @@ CONTROL=1 gives each thread its own key.
 """
 import collections, boto3, botocore.config, botocore.exceptions
 from concurrent.futures import ThreadPoolExecutor
-from gateway_support import *
+from library.gateway import *
 
 
 def run_trials(cluster, prefix):

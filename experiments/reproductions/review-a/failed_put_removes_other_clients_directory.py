@@ -4,7 +4,7 @@
 CONTROL=1 sends the same puts to another missing directory.
 """
 import threading
-from gateway_support import *
+from library.gateway import *
 
 
 def run_trials(cluster, prefix):

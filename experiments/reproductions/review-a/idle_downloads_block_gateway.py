@@ -3,7 +3,7 @@
 
 CONTROL=1 holds 100 streams.
 """
-from gateway_support import *
+from library.gateway import *
 
 
 def run_trials(cluster, prefix):

@@ -6,7 +6,7 @@ One proxy delays gateway-0's index traffic. Another delays the client's FIN unti
 CONTROL=1 has the same partition, but signs with the shared key pair.
 """
 import threading
-from gateway_support import *
+from library.gateway import *
 
 BASE_PORT = int(os.environ["BASE_PORT"])
 INDEX_PROXY_PORT, GATEWAY_PROXY_PORT = BASE_PORT + 198, BASE_PORT + 199

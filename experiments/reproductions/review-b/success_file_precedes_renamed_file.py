@@ -2,7 +2,7 @@
 """_SUCCESS reaches the bucket before an earlier file that is renamed within its directory 6 s later (P31).
 CONTROL=1 omits the rename."""
 import time
-from cluster_support import IS_CONTROL, SetupError, run_scenario, wait_until
+from library.scenario import IS_CONTROL, SetupError, run_scenario, wait_until
 
 
 def check_copy_order(cluster):

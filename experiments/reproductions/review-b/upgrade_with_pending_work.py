@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Upgrades from $PREVIOUS_LISTGUARD with legacy snapshots, a replaced node, a lagging follower and pending reconciler work."""
 import itertools, os, time
-import replication_support
-from cluster_support import S3Client
-from replication_support import print_step, require_setup, run_case, wait_until
+import library.replication as replication_support
+from library.scenario import S3Client
+from library.replication import print_step, require_setup, run_case, wait_until
 
 
 def check_upgrade(cluster):

@@ -4,8 +4,8 @@
 CONTROL=1 omits the client's call, so that NEW stays merged.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario
 
 
 def check_cluster(cluster):

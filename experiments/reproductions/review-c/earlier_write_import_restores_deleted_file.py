@@ -4,8 +4,8 @@
 Each case reuses a name around the delete. CONTROL=1 omits that reuse.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 EMPTY = "FILE_OR_EMPTY_DIRECTORY"
 # Each step is (is_trigger, operation, path under NEW, arguments...).

@@ -4,8 +4,8 @@
 The renamed files must keep their bytes, and the rewritten objects must stay. CONTROL=1 uses a client with one endpoint, which does not hedge.
 """
 import os, time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 NAMES = ["part-0"]
 

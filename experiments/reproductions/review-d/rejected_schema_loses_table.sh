@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 from pyspark.sql import SparkSession
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 spark = SparkSession.builder.enableHiveSupport().getOrCreate()
 spark.sql(f"create database sales location '{ROOT_URI}/sales'")

@@ -4,7 +4,7 @@
 The cluster has one file. The bucket has 2 billion other objects, which no client has touched.
 The command must end within TIMEOUT seconds (default 240). COMMAND=recover runs that instead. CONTROL=1 has no other objects.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -7,7 +7,7 @@ cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
 import subprocess
 from pyspark.sql import SparkSession
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 spark = SparkSession.builder.getOrCreate()
 output = f"{ROOT_URI}/orders"

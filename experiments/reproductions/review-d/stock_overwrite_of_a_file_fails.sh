@@ -6,7 +6,7 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os
 from pyspark.sql import SparkSession
-from spark_support import IS_CONTROL, ROOT_URI, print_result
+from library.spark import IS_CONTROL, ROOT_URI, print_result
 
 spark = SparkSession.builder.getOrCreate()
 outcomes = []

@@ -5,7 +5,7 @@
 2. `put` of a tree with a link to a closed descriptor uploads a file of the JVM. The control passes the link itself.
 CONTROL=1 runs the controls. COMMAND_LAUNCHERS lists the launchers whose commands are checked (default: $LISTGUARD).
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

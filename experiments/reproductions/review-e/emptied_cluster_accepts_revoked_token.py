@@ -4,7 +4,7 @@
 Trigger: the nodes start once with empty data directories and their old cluster.incarnation.
 CONTROL=1 gives them a new incarnation at that start.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: proxies delay all peer traffic of node 0. CONTROL=1 leaves it connected.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

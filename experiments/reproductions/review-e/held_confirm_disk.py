@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Checks `node confirm-disk` of this release and of $PREVIOUS_LISTGUARD, after a simulated reboot while another node is down."""
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

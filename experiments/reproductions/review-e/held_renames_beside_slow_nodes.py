@@ -4,7 +4,7 @@
 Each worker moves one file. Every listing must show each file once, in a generation between the acknowledged one and the sent one.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 WORKER_COUNT = 12
 

@@ -4,7 +4,7 @@
 The model has files, deleted files, a protected path and revoked tokens. The restore's faults start when its wait ends.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import time
 
-from gateway_support import IS_CONTROL, S3Client, check_result, run_case
+from gateway_parameters import IS_CONTROL, S3Client, check_result, run_case
 
 
 def run_listing(cluster, prefix):

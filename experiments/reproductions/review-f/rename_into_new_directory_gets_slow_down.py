@@ -6,7 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from gateway_support import IS_CONTROL, check_result, run_case
+from gateway_parameters import IS_CONTROL, check_result, run_case
 
 DURATION_SECONDS = 60
 PAIR_COUNT = 6

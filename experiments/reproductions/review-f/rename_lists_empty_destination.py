@@ -5,7 +5,7 @@ The script fails if that lasts over 1 s. CONTROL=1 renames to `output/` itself, 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from gateway_support import IS_CONTROL, check_result, run_case
+from gateway_parameters import IS_CONTROL, check_result, run_case
 
 
 def run_rename(cluster, prefix):

@@ -5,15 +5,15 @@ The first rename back queues a check of the file, which runs less than a lag bou
 The file must keep its bytes. CONTROL=1 omits the first two renames.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 # A direct delete under a renamed merged directory is the known issue K3.
 CASES = [("merged", "overwrite"), ("imported", "overwrite"), ("imported", "delete")]
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(case):
         (state, action), root = case, "/" + create_root_name()

@@ -4,8 +4,8 @@
 Reads CASE_COUNT, FIRST_SEED, CONVERGENCE_SECONDS and REPAIR (1 runs fsck --repair meanwhile). SEQUENCES replaces the random ones with a JSON list.
 """
 import json, os, random, threading, time
-from bridge import Bridge
-from cluster_support import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 
 def create_sequence(seed):
@@ -32,7 +32,7 @@ def create_sequence(seed):
 
 
 def check_cluster(cluster):
-    bridge, parent, is_finished = Bridge(cluster), "/" + create_root_name(), threading.Event()
+    bridge, parent, is_finished = Bridge(cluster, timeout_seconds=60), "/" + create_root_name(), threading.Event()
 
     def repair_repeatedly():
         while not is_finished.is_set():

@@ -4,12 +4,12 @@
 A read must use the fallback copy, and not wait for the reconciler. CONTROL=1 renames it to a third name instead.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(action):
         root = "/" + create_root_name()

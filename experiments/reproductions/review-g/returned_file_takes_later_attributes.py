@@ -4,12 +4,12 @@
 The file must keep its metadata. CONTROL=1 renames it to a third name instead.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, run_scenario, wait_until
 
 
 def check_cluster(cluster):
-    bridge, root = Bridge(cluster), create_root_name()
+    bridge, root = Bridge(cluster, timeout_seconds=60), create_root_name()
     key = f"{root}/in/file"
     final_key = f"{root}/in/third" if IS_CONTROL else key
     cluster.store.put_object(key, b"data", {"x-amz-meta-job": "first"})

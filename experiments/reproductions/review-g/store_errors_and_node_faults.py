@@ -5,8 +5,8 @@ A renamed file must keep its bytes, and no DELETE may reach the store in the hal
 Reads CLIENT_TIMEOUT_SECONDS. It needs simulator.log-requests=true.
 """
 import os, signal, subprocess, threading, time
-from bridge import Bridge
-from cluster_support import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 FILE_COUNT = 12
 CASES = [(state, call, delay) for state, call in (("merged", "rename"), ("imported", "rename"), ("merged", "delete")) for delay in range(0, 24, 3)]

@@ -4,15 +4,15 @@
 The file must have the bytes from before the first rename. CONTROL=1 omits the first overwrite. RENAME_COUNT=2 omits the last rename.
 """
 import os, time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 CASES = [(source, action) for source in ("in/file", "in") for action in ("delete", "overwrite")]
 RENAME_COUNT = int(os.environ.get("RENAME_COUNT", 3))
 
 
 def check_cluster(cluster):
-    bridge = Bridge(cluster)
+    bridge = Bridge(cluster, timeout_seconds=60)
 
     def check_case(case):
         (source, action), root = case, "/" + create_root_name()

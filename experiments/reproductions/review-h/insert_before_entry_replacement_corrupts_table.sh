@@ -7,7 +7,7 @@ start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import time
 from concurrent.futures import ThreadPoolExecutor
-from spark_support import IS_CONTROL, ROOT_URI, SuspendedJob, create_session, describe_outcome, print_result, read_ids
+from library.spark import IS_CONTROL, ROOT_URI, SuspendedJob, create_session, describe_outcome, print_result, read_ids
 
 PARTITION_COUNT = 60  # Spark lists them between the commit and the creation of the entry.
 spark = create_session()

@@ -4,8 +4,8 @@
 No renamed file may be listed under the old path or lost, and the later write must follow each call.
 """
 import hashlib, time
-from bridge import Bridge
-from cluster_support import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario, wait_until
 
 EMPTY = "FILE_OR_EMPTY_DIRECTORY"
 # Each case has its calls, and the directory that must then have the later writes.

@@ -4,8 +4,8 @@
 Each case also deletes s/f or s in another directory that has had one of those two paths. CONTROL=1 uses another name there.
 """
 import time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 NAME = "other" if IS_CONTROL else "s"
 CASES = {

@@ -4,8 +4,8 @@
 A listed file must have the model's path. A file that no call has removed must keep its bytes in the bucket. Reads CASE_COUNT and FIRST_SEED.
 """
 import hashlib, os, random, time
-from bridge import Bridge
-from cluster_support import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 EMPTY = "FILE_OR_EMPTY_DIRECTORY"
 

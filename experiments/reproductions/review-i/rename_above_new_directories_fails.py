@@ -4,8 +4,8 @@
 The renames start DELAY_SECONDS after the batches. CONTROL=1 creates the subdirectories under _temporary, whose renames add no imports.
 """
 import os, time
-from bridge import Bridge
-from cluster_support import IS_CONTROL, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
+from library.bridge import Bridge
+from cluster_parameters import IS_CONTROL, SMALL_CLUSTER, create_root_name, map_concurrently, run_scenario
 
 DIRECTORY_COUNT, DELAY_SECONDS = int(os.environ.get("DIRECTORY_COUNT", 5000)), float(os.environ.get("DELAY_SECONDS", 19))
 BATCH_SIZE, CALL_COUNT, MAX_SECONDS = 100, 3, 2

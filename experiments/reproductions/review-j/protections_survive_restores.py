@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Protections must survive a store outage and three successive losses of the index, and their snapshots must be deleted."""
 import json
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -5,7 +5,7 @@ One token has no right on the source. Another may read it, and renames it into a
 CONTROL=1 gives both the read right on the source, and creates the destination's directory first.
 """
 import json
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 An imported file is in a directory whose import of earlier writes is pending. A client renames the file before
 a backup's timestamp, and renames it back while the backup waits for that import. CONTROL=1 renames it back after the backup.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -3,7 +3,7 @@
 source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
-from spark_support import ROOT_URI, create_session, describe_outcome, print_result, read_ids
+from library.spark import ROOT_URI, create_session, describe_outcome, print_result, read_ids
 
 spark = create_session()
 spark.conf.set("hive.exec.dynamic.partition.mode", "nonstrict")

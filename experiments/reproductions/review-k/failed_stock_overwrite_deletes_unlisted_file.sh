@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster --max-lag 30s
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os, time, boto3
-from spark_support import IS_CONTROL, ROOT_URI, create_session, print_result
+from library.spark import IS_CONTROL, ROOT_URI, create_session, print_result
 
 LAG_SECONDS = 30
 BUCKET = os.environ["LISTGUARD_BUCKET"]

@@ -2,7 +2,7 @@
 import os
 import re
 from pyspark.sql import Observation, functions
-from spark_support import ROOT_URI, create_session
+from library.spark import ROOT_URI, create_session
 
 spark = create_session()
 IS_HIVE = os.environ.get("CATALOG") == "hive"

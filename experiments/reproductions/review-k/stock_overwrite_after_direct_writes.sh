@@ -6,7 +6,7 @@ source "$(dirname "$0")/common.sh"
 start_cluster --max-lag 30s
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os, time, boto3
-from spark_support import IS_CONTROL, ROOT_URI, create_session, describe_outcome, print_result
+from library.spark import IS_CONTROL, ROOT_URI, create_session, describe_outcome, print_result
 
 LAG_SECONDS = int(os.environ.get("LAG_SECONDS", "30"))
 store = boto3.client("s3", endpoint_url=os.environ["LISTGUARD_STORE_ENDPOINT"], region_name=os.environ["AWS_REGION"],

@@ -4,7 +4,7 @@
 source "$(dirname "$0")/common.sh"
 start_cluster
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
-from spark_support import IS_CONTROL, create_session, describe_outcome, print_result, read_ids
+from library.spark import IS_CONTROL, create_session, describe_outcome, print_result, read_ids
 
 spark = create_session()
 print("Spark", spark.version)

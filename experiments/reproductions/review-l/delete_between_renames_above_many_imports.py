@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A deleted earlier write must stay deleted if its ancestor is renamed above more than 64 pending imports. Also checks `import` of unlisted directories."""
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 LAG_SECONDS, DIRECTORY_COUNT = 30, 70
 

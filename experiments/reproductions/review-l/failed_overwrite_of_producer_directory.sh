@@ -5,7 +5,7 @@ start_cluster --max-lag 12s --index-nodes 1 --set simulator.lag-mode=worst-case
 cat >"$WORK_DIRECTORY/job.py" <<'PYTHON'
 import os, time, boto3
 from concurrent.futures import ThreadPoolExecutor
-from spark_support import create_session, print_result, read_ids, describe_outcome
+from library.spark import create_session, print_result, read_ids, describe_outcome
 
 LAG_SECONDS = 12
 BUCKET, URI = os.environ["LISTGUARD_BUCKET"], os.environ["LISTGUARD_URI"]

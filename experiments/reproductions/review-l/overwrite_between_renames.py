@@ -6,7 +6,7 @@ The first check is of the final bytes. The second is that no read returns other 
 SEQUENCES="1c 1ba b1ac b1aba" is the control.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 LAG_SECONDS = 20
 SEQUENCES = os.environ.get("SEQUENCES", "1 1c 1ba b1ac b1aba ba1 ba1c ba1ba ba1bac").split()

@@ -6,7 +6,7 @@ A backup and the loss of the index follow at once. The cases named "control" omi
 The cases named "early" end five lag bounds before the backup.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 LAG_SECONDS = 8
 ORIGINAL_BYTES, OTHER_BYTES = b"original rows", b"rows of another file"

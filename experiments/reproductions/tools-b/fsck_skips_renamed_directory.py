@@ -3,7 +3,7 @@
 
 The delay between the checks is 2 minutes at the defaults. CONTROL=1 omits the rename.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

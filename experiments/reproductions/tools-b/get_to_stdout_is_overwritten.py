@@ -3,7 +3,7 @@
 
 CONTROL=1 uses `listguard cat F`.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

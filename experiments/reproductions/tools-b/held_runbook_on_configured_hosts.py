@@ -3,7 +3,7 @@
 and a restore with the reused settings files and a corrected `cluster.peers`. It needs boto3. Each step prints PASS or FAIL.
 """
 import boto3, botocore.config, botocore.exceptions
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -6,7 +6,7 @@ The paused node resumes while the restore is writing, and erases the root's entr
 The proxies change no byte, and only time the signals. CONTROL=1 resumes the node after the restore has ended.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 TABLE_COUNT = int(os.environ.get("TABLE_COUNT", "40"))
 # BackupRequest.erase_page = true, and the tag of attempt_timestamp.

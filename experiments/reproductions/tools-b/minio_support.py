@@ -1,6 +1,6 @@
 """A MinIO server and a cluster on it. MINIO is the server (default: minio)."""
 import contextlib
-from cluster_support import *
+from library.operations import *
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@
 `restore` and CHANGELOG.md tell the operator to write that object, to use the backup of a predecessor that the owner does not list.
 CONTROL=1 omits the object.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: the revoked token runs `token create` between the new cluster's start and the end of the restore (9 minutes or more at the defaults).
 CONTROL=1 runs that command after the restore instead.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

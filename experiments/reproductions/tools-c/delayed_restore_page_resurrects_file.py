@@ -6,7 +6,7 @@ The command finishes on the other nodes. Clients delete the files, their tombsto
 The proxies change no byte. CONTROL=1 heals the partition before the deletes.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 TABLE_COUNT = 8
 

@@ -5,8 +5,8 @@ Usage: held_membership_changes_under_faults.py SEED STEP...   A step is CHANGE o
 Changes: add, remove, replace, replace_dead, rebuild, wipe. Faults: kill, pause, kill_all, reboot, upgrade (starts with $PREVIOUS_LISTGUARD).
 """
 import itertools, os, random, shutil, signal, subprocess, sys, threading, time
-import replication_support
-from replication_support import print_step, require_setup, run_case, wait_until
+import library.replication as replication_support
+from library.replication import print_step, require_setup, run_case, wait_until
 
 generator, steps = random.Random(int(sys.argv[1])), sys.argv[2:]
 violations, stop_event, call_counter = [], threading.Event(), itertools.count()

@@ -6,7 +6,7 @@ Clients delete the files, their tombstones are pruned, and the node resumes.
 The proxies change no byte, and only time the signal. CONTROL=1 kills and restarts the paused node instead.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 TABLE_COUNT = int(os.environ.get("TABLE_COUNT", "64"))
 FILE_COUNT = int(os.environ.get("FILE_COUNT", "1"))

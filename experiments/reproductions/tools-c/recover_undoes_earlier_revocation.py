@@ -5,7 +5,7 @@ MODE=upgrade (default): the token is revoked by $PREVIOUS_LISTGUARD (7cc3334), a
 MODE=rewrite: this release revokes it. The ownership object is later replaced by the empty one that CHANGELOG.md and the nodes' error advise.
 CONTROL=1 revokes the token after the upgrade, or leaves the object alone.
 """
-from cluster_support import *
+from library.operations import *
 
 MODE = os.environ.get("MODE", "upgrade")
 

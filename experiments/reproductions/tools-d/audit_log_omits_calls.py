@@ -5,7 +5,7 @@ MODE=refused: a token without the write right tries them. MODE=full: the audit f
 CONTROL=1 uses the admin token and a regular file.
 """
 import json
-from cluster_support import *
+from library.operations import *
 
 MODE = os.environ.get("MODE", "refused")
 

@@ -5,7 +5,7 @@ Usage: compare_restore_with_old_cluster.py SEED MODE...
 `early` loses the index right after the backup, and `converged` after the pending work has ended.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 LAG_SECONDS = int(os.environ.get("LAG_SECONDS", "5"))
 SUBTREE_COUNT = int(os.environ.get("SUBTREE_COUNT", "100"))

@@ -4,7 +4,7 @@
 Trigger: the store lists nothing under PATH yet, as in examples/adoption/adopt.sh at the default lag.
 CONTROL=1 waits for one lag bound before the command.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: a client creates the file's directory before the store lists it, and the backup follows within a lag bound.
 CONTROL=1 takes the backup once the file is listed.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: a producer overwrites an imported file, a client renames it, and the producer writes its next file at the old key.
 The backup and the loss of the index precede the copy to the new key. CONTROL=1 leaves the first overwrite out.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: the old cluster's `backup bucket:` timer fires once more. A later restore takes "the latest backup", as the runbook says.
 CONTROL=1 omits that backup. Each cluster has one node, so that the script needs three index processes.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def create_successor(first, port_offset):

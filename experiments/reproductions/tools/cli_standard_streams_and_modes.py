@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three faults of `get` and `put`. CONTROL=1 uses `cat`, a file of mode 644 and an open standard input."""
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

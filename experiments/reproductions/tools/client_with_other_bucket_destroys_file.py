@@ -3,7 +3,7 @@
 
 Trigger: `put -f` with the index variables of one cluster and the store variables of another. CONTROL=1 uses the right store.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -3,7 +3,7 @@
 
 Trigger: --set cluster.secret=..., with which a restored cluster keeps its tokens (backup.md). CONTROL=1 omits it.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

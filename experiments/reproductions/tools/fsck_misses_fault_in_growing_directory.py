@@ -4,7 +4,7 @@
 Trigger: 40 creates during fsck's recheck delay (2 minutes at the defaults). CONTROL=1 makes them before fsck starts.
 """
 from concurrent.futures import ThreadPoolExecutor
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

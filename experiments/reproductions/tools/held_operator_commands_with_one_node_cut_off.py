@@ -3,7 +3,7 @@
 
 Trigger: proxies delay all peer traffic of node 0. CONTROL=1 leaves it connected.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

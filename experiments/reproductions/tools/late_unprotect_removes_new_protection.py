@@ -4,7 +4,7 @@
 Trigger: the node that receives the request is paused, so the command retries on another node. The paused node resumes after `protect`.
 The proxies change no byte and only time the SIGSTOP. CONTROL=1 resumes the node before `protect`.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 The script also checks that a later restore has every file, which held in the one run.
 Trigger: the three nodes start (as the systemd unit does) before the operator restores. CONTROL=1 leaves them stopped.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -5,7 +5,7 @@ Trigger: `restore` is killed before its last step, and a producer deletes one of
 MODE=imported (default): the rerun prints `removed`, and the file stays listed. MODE=merged: the producer instead writes a name that
 a client had deleted, and every rerun fails. CONTROL=1 makes the change before the first attempt. The proxy only times the SIGKILL.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -4,7 +4,7 @@
 Trigger: two clusters back up to one directory, whose file names have only a time, and "the latest backup" is the other cluster's.
 CONTROL=1 omits the other cluster's backup. If the wrong backup is refused, the script restores the right one.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

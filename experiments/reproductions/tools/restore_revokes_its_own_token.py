@@ -4,7 +4,7 @@
 Trigger: initial-admin was revoked before the backup, and the restore runs with the new cluster's cluster.env (backup.md, step 3).
 CONTROL=1 omits the revocation. A refusal before the takeover also passes.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

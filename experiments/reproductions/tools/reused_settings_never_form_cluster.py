@@ -4,7 +4,7 @@
 Trigger: the runbook's `cluster configure-node` and `node replace` at any time before the restore. CONTROL=1 omits them.
 The script follows the corrected step, which also sets `cluster.peers` and `cluster.replicas`.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -5,7 +5,7 @@ ORDER=before (default): initial-admin is revoked in favor of a named admin token
 ORDER=after: it is revoked after the rotation, which the rule for the last admin allows because it counts the invalidated token.
 CONTROL=1 omits the revocation. After one, the script follows the runbook's `token create --config`.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -3,7 +3,7 @@
 
 Trigger: the store is down for longer than reconciler.ownership-grace. CONTROL=1 leaves it running.
 """
-from cluster_support import *
+from library.operations import *
 
 
 def run_test():

@@ -2,7 +2,7 @@
 Usage: CLUSTER_DIRECTORY=... gateway_linearizability.py SECONDS. A 503 counts as not applied; a 500 or a lost reply as unknown."""
 import collections, hashlib, os, random, sys, threading, time, uuid
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from gateway_support import *
+from library.gateway import *
 
 cluster = Cluster(os.environ["CLUSTER_DIRECTORY"])
 clients = [cluster.create_client(index) for index in range(2)]

@@ -2,7 +2,7 @@
 Run it with run_spark_cluster. The argument is the duration in seconds."""
 import collections, os, pathlib, random, signal, sys, threading, time
 from pyspark.sql import SparkSession, functions
-from spark_support import ROOT_URI
+from library.spark import ROOT_URI
 
 spark = (SparkSession.builder.config("spark.speculation", "true").config("spark.speculation.multiplier", "1")
          .config("spark.speculation.quantile", "0.1").config("spark.speculation.efficiency.enabled", "false")

@@ -2,7 +2,7 @@
 The arguments select cases. Run it with run_spark."""
 import os, re, sys
 from pyspark.sql import SparkSession
-from spark_support import ROOT_URI
+from library.spark import ROOT_URI
 
 builder = SparkSession.builder.config("spark.sql.shuffle.partitions", "1").config("spark.default.parallelism", "1").config("spark.sql.ansi.enabled", "false")
 spark = (builder.enableHiveSupport() if os.environ.get("HIVE") else builder).getOrCreate()

@@ -12,7 +12,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from gateway_support import Cluster
+from library.gateway import Cluster
 
 cluster, deadline = Cluster(sys.argv[1]), time.time() + float(sys.argv[2])
 environment, prefix = cluster.environment, f"load-{uuid.uuid4().hex[:6]}/"

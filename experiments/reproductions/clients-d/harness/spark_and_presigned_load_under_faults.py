@@ -4,7 +4,7 @@ Usage: run with run_spark of common.sh. CLUSTER_DIRECTORY names a running cluste
 """
 import collections, itertools, os, random, re, signal, ssl, subprocess, threading, time, urllib.error, urllib.request
 import boto3, botocore.config
-from spark_support import ROOT_URI, create_session
+from library.spark import ROOT_URI, create_session
 
 LAUNCHER, CLUSTER_DIRECTORY = os.environ["LISTGUARD"], os.environ["CLUSTER_DIRECTORY"]
 ROWS_PER_JOB = 8

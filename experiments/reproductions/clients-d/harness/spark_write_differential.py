@@ -4,7 +4,7 @@ Usage: spark_write_differential.sh [CASE_NAME_PATTERN]. CATALOG=hive adds the ca
 """
 import os, re, sys
 from concurrent.futures import ThreadPoolExecutor
-from spark_support import ROOT_URI, create_session
+from library.spark import ROOT_URI, create_session
 
 root_session = create_session()
 root_session.sparkContext.setLogLevel("ERROR")

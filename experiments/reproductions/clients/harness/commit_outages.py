@@ -1,7 +1,7 @@
 """Starts a 25 s outage at each step of a task or job commit. A successful append must add its rows once, and a failed one none."""
 from pyspark.sql import SparkSession
 from outage_support import IndexProxy
-from spark_support import ROOT_URI, SuspendedJob
+from library.spark import ROOT_URI, SuspendedJob
 
 proxy = IndexProxy()
 spark = SparkSession.builder.config("spark.hadoop.fs.listguard.endpoints", proxy.endpoints).getOrCreate()

@@ -2,7 +2,7 @@
 """The gateway must serve while one index node is cut off from its peers (P42, P56). It reads key pairs without hedging.
 CONTROL=1 signs with the shared key pair, which needs no such read."""
 import time
-from gateway_support import IS_CONTROL, check_result, run_case
+from library.gateway import IS_CONTROL, check_result, run_case
 from partition_support import isolated_nodes, start_peer_proxies
 
 

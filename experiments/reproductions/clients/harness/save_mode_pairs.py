@@ -2,7 +2,7 @@
 import itertools, random, sys, tempfile, time
 from concurrent.futures import ThreadPoolExecutor
 from pyspark.sql import SparkSession
-from spark_support import ROOT_URI, SuspendedJob
+from library.spark import ROOT_URI, SuspendedJob
 
 base_session = SparkSession.builder.config("spark.sql.shuffle.partitions", "1").getOrCreate()
 base_session.sparkContext.setLogLevel("OFF")

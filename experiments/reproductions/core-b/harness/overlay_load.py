@@ -4,8 +4,8 @@
 Usage: PYTHONPATH=.. overlay_load.py plain|faults|past-bound|minio SEED SECONDS.
 """
 import collections, contextlib, hashlib, itertools, os, random, signal, sys, threading, time
-from bridge import Bridge
-from cluster_support import run_scenario, start_minio, wait_until
+from library.bridge import Bridge
+from cluster_parameters import run_scenario, start_minio, wait_until
 
 MODE, SEED, LOAD_SECONDS = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
 WORKER_COUNT, LAG_SECONDS = int(os.environ.get("WORKERS", 24)), 2

@@ -8,9 +8,9 @@ import hashlib, itertools, json, os, pathlib, random, signal, subprocess, sys, t
 
 HARNESS_DIRECTORY = pathlib.Path(__file__).resolve().parent
 sys.path.insert(0, str(HARNESS_DIRECTORY.parent))
-from bridge import Bridge
+from library.bridge import Bridge
 from check_record import apply_mutation, check_directory, is_under
-from cluster_support import LAG_SECONDS, Cluster, map_concurrently, wait_until
+from cluster_parameters import LAG_SECONDS, Cluster, map_concurrently, wait_until
 
 OUTPUT_DIRECTORY, BASE_PORT, LISTGUARD = pathlib.Path(sys.argv[1]).resolve(), int(os.environ["BASE_PORT"]), os.environ["LISTGUARD"]
 DURATION_SECONDS, WORKER_COUNT = int(os.environ.get("DURATION_SECONDS", 150)), int(os.environ.get("WORKERS", 30))

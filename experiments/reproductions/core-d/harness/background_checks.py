@@ -1,8 +1,8 @@
 """Checks that run beside direct_writer_load.py: prunes against the store's request log, and writes of a client that is paused for about its lease."""
 import contextlib, hashlib, itertools, random, signal, threading, time
 
-from bridge import Bridge
-from cluster_support import LAG_SECONDS
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS
 
 
 def observe_prunes(cluster, bridge, deadline, prune_times):
@@ -36,7 +36,7 @@ def check_prunes(cluster, prune_times):
 
 
 def write_with_pauses(cluster, deadline, put_statuses):
-    bridge, file_ids = Bridge(cluster), itertools.count()
+    bridge, file_ids = Bridge(cluster, timeout_seconds=60), itertools.count()
     bridge.send_call("mkdir", "/lease")
 
     def put_files():

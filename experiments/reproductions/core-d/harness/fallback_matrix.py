@@ -6,8 +6,8 @@ Runs on the simulator, or with STORE=minio on MinIO. It avoids the triggers of t
 import collections, hashlib, itertools, os, pathlib, re, sys, time
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
-from bridge import Bridge
-from cluster_support import LAG_SECONDS, create_root_name, map_concurrently, run_scenario, start_minio, wait_until
+from library.bridge import Bridge
+from cluster_parameters import LAG_SECONDS, create_root_name, map_concurrently, run_scenario, start_minio, wait_until
 
 PART_SIZE = 5 << 20
 Case = collections.namedtuple("Case", "state unit action sequel upload")
@@ -27,7 +27,7 @@ def upload_object(store, key, body, is_multipart):
 
 
 def check_cluster(cluster):
-    bridge, body = Bridge(cluster), os.urandom(PART_SIZE + 1000)
+    bridge, body = Bridge(cluster, timeout_seconds=60), os.urandom(PART_SIZE + 1000)
     digest = hashlib.md5(body).hexdigest()
 
     def check_case(case):

@@ -8,7 +8,7 @@ import itertools, json, os, pathlib, random, shutil, signal, subprocess, sys, ti
 HARNESS_DIRECTORY = pathlib.Path(__file__).resolve().parent
 sys.path.insert(0, str(HARNESS_DIRECTORY.parent))
 from cluster_nodes import BASE_PORT, LISTGUARD, Nodes
-from cluster_support import wait_until
+from cluster_parameters import wait_until
 
 OUTPUT_DIRECTORY, DURATION_SECONDS = pathlib.Path(sys.argv[1]).resolve(), int(os.environ.get("DURATION_SECONDS", 420))
 FAULTS = os.environ.get("FAULTS", "kill,pause,partition,kill-pair,kill-all,reboot,reboot-all,empty-disk,old-disk,full-disk,one-way-partition,split-partition,stop").split(",")

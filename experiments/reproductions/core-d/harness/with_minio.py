@@ -3,7 +3,7 @@
 import os, pathlib, subprocess, sys
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
-from cluster_support import start_minio
+from cluster_parameters import start_minio
 
 with start_minio() as settings:
     command = [*sys.argv[1:], "--store-nodes", "0", *(f"--set={setting}" for setting in settings)]

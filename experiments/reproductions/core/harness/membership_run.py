@@ -2,7 +2,7 @@
 """Runs single-writer workloads under faults during membership changes and rebuilds, and checks each listing against the set of possible states."""
 import asyncio, collections, contextlib, pathlib, hashlib, json, os, random, re, shutil, signal, subprocess, threading, time
 from urllib.parse import quote
-from replication_support import BASE_PORT, LISTGUARD, print_step, run_case, wait_until
+from library.replication import BASE_PORT, LISTGUARD, print_step, run_case, wait_until
 
 SEED, DURATION, NODE_COUNT = (int(os.environ.get(name, default)) for name, default in [("SEED", 1), ("DURATION", 600), ("NODE_COUNT", 4)])
 FAULTS = os.environ.get("FAULTS", "kill,isolate,isolate,one-way,partial,split,empty-disk,old-disk,reboot,reboot-all").split(",")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Random calls on adopted subtrees, compared with a sequential model. Usage: overlay_load.py MODE SEED SECONDS."""
 import collections, contextlib, hashlib, itertools, os, random, signal, sys, threading, time
-from bridge import Bridge
-from cluster_support import run_scenario, wait_until
+from library.bridge import Bridge
+from library.scenario import run_scenario, wait_until
 
 MODE, SEED, LOAD_SECONDS = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
 WORKER_COUNT, LAG_SECONDS = int(os.environ.get("WORKERS", 24)), 2

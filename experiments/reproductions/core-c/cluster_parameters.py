@@ -1,0 +1,5 @@
+"""library.scenario, with the lag of this directory's clusters."""
+from library.scenario import *
+
+LAG_SECONDS = int(os.environ.get("LAG_SECONDS", 6))
+SMALL_CLUSTER = describe_small_cluster(LAG_SECONDS)

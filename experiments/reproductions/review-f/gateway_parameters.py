@@ -1,0 +1,5 @@
+"""library.gateway, with the default lag."""
+import functools
+from library.gateway import *
+
+run_case = functools.partial(run_case, lag_options=())
