@@ -181,6 +181,8 @@ The rest is grouped by mechanism.
 
 ### Measurements and benchmarks
 
+- [1251](1251-peers.md) HDFS and JuiceFS against 0.2.0
+- [1252](1252-figures-before-0.2.0.md) Figures of the releases before 0.2.0
 - [900](900-where-the-time-goes.md) Where the time goes at 591756b7
 - [901](901-scaling-of-the-file-rate.md) How the file rate grows with the node count
 - [910](910-parallel-ci.md) CI runs the tests from one queue, on pinned cores
