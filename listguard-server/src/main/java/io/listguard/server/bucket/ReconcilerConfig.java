@@ -119,7 +119,7 @@ public record ReconcilerConfig(
       Setting.ofBoolean(
           "reconciler.assume-no-kms-context",
           false,
-          "Copies another producer's SSE-KMS object after a rename, although the store does not return its encryption context. Set it if no producer sends one.");
+          "Copies a directly written SSE-KMS object after a rename, although the store does not return its encryption context. Set it if no direct writer sends one.");
 
   public static final List<Setting<?>> SETTINGS =
       List.of(
