@@ -75,6 +75,24 @@ class RetryTest {
   }
 
   @Test
+  void mutationThatLostItsLeaderIsRepeatedOnceOnTheNodeThatReportedIt() {
+    assertThat(awaitFailure(putFile())).isEmpty();
+    List<Integer> triedNodes = new ArrayList<>();
+    index.faultOfNode =
+        node -> {
+          triedNodes.add(node);
+          return Fault.NONE;
+        };
+    Response unknown = FakeIndex.createFailure(ErrorCode.OUTCOME_UNKNOWN, /* logged= */ false);
+    index.replyOverride =
+        request -> triedNodes.size() < 3 ? Optional.of(completedFuture(unknown)) : Optional.empty();
+
+    assertThat(awaitFailure(putFile())).isEmpty();
+    assertThat(triedNodes).hasSize(3);
+    assertThat(triedNodes.get(0)).isEqualTo(triedNodes.get(1)).isNotEqualTo(triedNodes.get(2));
+  }
+
+  @Test
   void refusalByEveryNodeIsNotApplied() {
     assertThat(awaitFailure(putFile())).isEmpty();
     index.faultOfNode = node -> node == 0 ? Fault.NO_QUORUM : Fault.CONNECTION_REFUSED;

@@ -62,6 +62,7 @@ final class RetriedCall {
   private boolean decided;
   private volatile boolean shedBefore;
   private boolean retriedEarly;
+  private boolean repeatedOnNode;
   private @Nullable Failure permanentFailure;
 
   /** The last reason that a node gave. The final attempt often ends in a timeout instead. */
@@ -227,10 +228,24 @@ final class RetriedCall {
     }
     if (response.hasFailure()) {
       lastRefusal = response.getFailure().getMessage();
+      if (response.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        repeatOnceOnNode(node);
+      }
       handleFailure(node, response.getFailure());
     } else if (markDecided()) {
       cancelOtherAttempts(node);
       result.complete(reply);
+    }
+  }
+
+  /**
+   * A node reports an unknown outcome when it has lost a peer. That peer may be this client's next
+   * node, whose silence would take another half second to show.
+   */
+  private synchronized void repeatOnceOnNode(int node) {
+    if (policy.hedged() && !repeatedOnNode) {
+      repeatedOnNode = true;
+      nextNode = node;
     }
   }
 
