@@ -8,6 +8,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.common.Settings;
 import io.listguard.common.SimulatedScheduler;
 import io.listguard.gateway.GatewayBackends;
+import io.listguard.objectstore.ListRequest;
 import io.listguard.s3api.S3Backend;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.testing.TestBucket;
@@ -166,6 +167,28 @@ class OneWaitTest {
     world.await(client.deleteAsync("/t", DeleteMode.RECURSIVE));
 
     assertThat(bucket.getContents().keySet()).noneMatch(key -> key.startsWith("t/"));
+  }
+
+  @Test
+  void recursiveDeleteListsNoSmallPartitionByItself() {
+    writeObjects(
+        IntStream.range(0, 120)
+            .mapToObj(index -> "t/%d/%d/part".formatted(index / 4, index % 4))
+            .toList());
+    List<String> delimitedPrefixes = new ArrayList<>();
+    bucket.setCallListener(
+        (method, arguments) -> {
+          if (arguments != null
+              && arguments[0] instanceof ListRequest request
+              && !request.delimiter().isEmpty()) {
+            delimitedPrefixes.add(request.prefix());
+          }
+        });
+
+    world.await(client.createDeferringView().deleteAsync("/t", DeleteMode.RECURSIVE));
+
+    assertThat(bucket.getContents().keySet()).noneMatch(key -> key.startsWith("t/"));
+    assertThat(delimitedPrefixes).contains("t/").noneMatch(prefix -> prefix.matches("t/\\d+/.*"));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.listguard.server.reconciler.delete;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.common.Futures;
+import io.listguard.objectstore.ObjectStore;
 import io.listguard.protocol.wire.DirectoryEntry;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
@@ -18,6 +20,7 @@ import io.listguard.server.bucket.write.ClaimAttempt;
 import io.listguard.server.index.common.ConflictException;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.coordinator.Transaction;
+import io.listguard.server.index.format.Rows;
 import io.listguard.server.index.format.SlotKey;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.NamedSlot;
@@ -25,20 +28,25 @@ import io.listguard.server.index.proto.Removal;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreRecords;
+import io.listguard.server.namespace.StoreTree;
 import io.listguard.server.namespace.StoreView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the objects that the store shows in a merged directory that has just been deleted
@@ -133,7 +141,8 @@ public record DeletedSubtreeScanner(
     long maxFileCount =
         recorder.config().maxDirectoryRate() * timeout.toMillis() / 1000 / WRITES_PER_OBJECT;
     var scan = new Scan(subtree, maxFileCount, hasEnded, visitor);
-    return scan.scanDirectory(subtree.fence().directoryId(), subtree.fence().prefix(), () -> {})
+    return scan.scanDirectory(
+            subtree.fence().directoryId(), subtree.fence().prefix(), /* tree= */ null, () -> {})
         .thenApply(unused -> !scan.truncated && !scan.hasEnded());
   }
 
@@ -142,6 +151,7 @@ public record DeletedSubtreeScanner(
     private final Index index = recorder.index();
     private final EarlyDeleteFence fence;
     private final Removal removal;
+    private final StoreView view;
     private final long maxFileCount;
     private final BooleanSupplier hasCallEnded;
     private final Function<Page, CompletableFuture<Boolean>> visitor;
@@ -156,6 +166,7 @@ public record DeletedSubtreeScanner(
         Function<Page, CompletableFuture<Boolean>> visitor) {
       fence = subtree.fence();
       removal = subtree.removal();
+      view = namespace.getStoreView().withCutoff(removal.getLatestEpochSecond());
       this.maxFileCount = maxFileCount;
       this.hasCallEnded = hasCallEnded;
       this.visitor = visitor;
@@ -165,8 +176,13 @@ public record DeletedSubtreeScanner(
       return fenced || hasCallEnded.getAsBoolean();
     }
 
-    /** Runs {@code smallListener} if the first page has only a few files. */
-    CompletableFuture<Void> scanDirectory(long directoryId, String prefix, Runnable smallListener) {
+    /**
+     * Runs {@code smallListener} if the first page has only a few files.
+     *
+     * @param tree what a flat listing has shown at {@code prefix}, if one has covered it
+     */
+    CompletableFuture<Void> scanDirectory(
+        long directoryId, String prefix, @Nullable StoreTree tree, Runnable smallListener) {
       if (hasEnded()) {
         return completedFuture(null);
       }
@@ -175,19 +191,19 @@ public record DeletedSubtreeScanner(
           .thenCompose(timestamp -> index.getDirectories().isMerged(directoryId, timestamp))
           .thenCompose(
               merged ->
-                  merged ? scanPages(directoryId, prefix, smallListener) : completedFuture(null));
+                  merged
+                      ? scanPages(directoryId, prefix, tree, smallListener)
+                      : completedFuture(null));
     }
 
     private CompletableFuture<Void> scanPages(
-        long directoryId, String prefix, Runnable smallListener) {
+        long directoryId, String prefix, @Nullable StoreTree tree, Runnable smallListener) {
       List<CompletableFuture<Void>> pages = new ArrayList<>();
       var fileCount = new AtomicLong();
       long startNanos = recorder.scheduler().nanoTime();
-      return namespace
-          .getStoreView()
-          .withCutoff(removal.getLatestEpochSecond())
-          .listChildren(
+      return listChildren(
               prefix,
+              tree,
               children -> {
                 if (fileCount.get() > maxFileCount) {
                   truncated = true;
@@ -198,7 +214,7 @@ public record DeletedSubtreeScanner(
                     && children.values().stream().allMatch(Entry::hasFile)) {
                   smallListener.run();
                 }
-                pages.add(visitPage(directoryId, prefix, children, /* round= */ 0));
+                pages.add(visitPage(directoryId, prefix, children, tree, /* round= */ 0));
                 long count =
                     fileCount.addAndGet(Maps.filterValues(children, Entry::hasFile).size());
                 long dueNanos =
@@ -221,12 +237,28 @@ public record DeletedSubtreeScanner(
           .thenCompose(unused -> Futures.runAll(pages, page -> page));
     }
 
+    /** Passes the children to {@code pageVisitor}, a page at a time, until it returns false. */
+    private CompletableFuture<Void> listChildren(
+        String prefix,
+        @Nullable StoreTree tree,
+        Function<Map<String, Entry>, CompletableFuture<Boolean>> pageVisitor) {
+      return tree != null
+              && tree.getFiles().size() + tree.getSubtrees().size()
+                  <= ObjectStore.MAX_KEYS_PER_REQUEST
+          ? pageVisitor.apply(tree.toChildren()).thenRun(() -> {})
+          : view.listChildren(prefix, pageVisitor);
+    }
+
     /**
      * Each round reads the slots, and adopts or deletes what is left. A split, or another attempt
      * of the request, can make either conflict.
      */
     private CompletableFuture<Void> visitPage(
-        long directoryId, String prefix, Map<String, Entry> children, int round) {
+        long directoryId,
+        String prefix,
+        Map<String, Entry> children,
+        @Nullable StoreTree tree,
+        int round) {
       if (round == MAX_ROUNDS_PER_PAGE) {
         truncated = true;
       }
@@ -238,7 +270,8 @@ public record DeletedSubtreeScanner(
               recorder
                   .scheduler()
                   .sleep(ROUND_DELAY.multipliedBy(Math.max(0, round - 1)))
-                  .thenCompose(elapsed -> visitPage(directoryId, prefix, children, round + 1));
+                  .thenCompose(
+                      elapsed -> visitPage(directoryId, prefix, children, tree, round + 1));
       return index
           .takeTimestamp()
           .thenCompose(
@@ -268,7 +301,7 @@ public record DeletedSubtreeScanner(
                               .thenCompose(
                                   sent ->
                                       sent
-                                          ? scanSubdirectories(prefix, slots)
+                                          ? scanSubdirectories(prefix, slots, tree)
                                           : runNextRound.apply(null));
                         },
                         recorder.scheduler());
@@ -327,7 +360,8 @@ public record DeletedSubtreeScanner(
     }
 
     /** A subdirectory with a cutoff of its own has been renamed. */
-    private CompletableFuture<Void> scanSubdirectories(String prefix, Map<String, Slot> slots) {
+    private CompletableFuture<Void> scanSubdirectories(
+        String prefix, Map<String, Slot> slots, @Nullable StoreTree tree) {
       var limiter = new ConcurrencyLimiter(recorder.scheduler(), MAX_CONCURRENT_SUBDIRECTORIES);
       var addedPermitCount = new AtomicInteger();
       Runnable addPermit =
@@ -337,21 +371,30 @@ public record DeletedSubtreeScanner(
               limiter.addPermits(1);
             }
           };
-      return Futures.runAll(
-              slots.entrySet(),
-              named -> {
-                DirectoryEntry directory = named.getValue().getEntry().getDirectory();
-                return directory.getBackingPrefix().equals(prefix + named.getKey() + "/")
-                        && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF
-                    ? limiter.run(
-                        () ->
-                            scanDirectory(
-                                directory.getDirectoryId(),
-                                directory.getBackingPrefix(),
-                                addPermit))
-                    : completedFuture(null);
-              })
-          .thenRun(() -> extraSubdirectories.release(addedPermitCount.get()));
+      NavigableMap<String, Long> idsByPrefix = new TreeMap<>(Rows::compareText);
+      slots.forEach(
+          (name, slot) -> {
+            DirectoryEntry directory = slot.getEntry().getDirectory();
+            if (directory.getBackingPrefix().equals(prefix + name + "/")
+                && directory.getCutoffEpochSecond() == StoreRecords.NO_CUTOFF) {
+              idsByPrefix.put(directory.getBackingPrefix(), directory.getDirectoryId());
+            }
+          });
+      BiFunction<String, @Nullable StoreTree, CompletableFuture<Void>> scan =
+          (child, subtree) ->
+              limiter.run(
+                  () ->
+                      scanDirectory(
+                          requireNonNull(idsByPrefix.get(child)), child, subtree, addPermit));
+      List<String> children = List.copyOf(idsByPrefix.keySet());
+      CompletableFuture<Void> scanned =
+          tree == null
+              ? new SiblingTrees(view, this::hasEnded, scan).visitPrefixes(children)
+              : Futures.runAll(
+                  children,
+                  child ->
+                      scan.apply(child, tree.getSubtrees().get(StoreView.getName(prefix, child))));
+      return scanned.thenRun(() -> extraSubdirectories.release(addedPermitCount.get()));
     }
 
     private ClaimAttempt createAttempt(SlotKey slotKey, Slot slot) {
