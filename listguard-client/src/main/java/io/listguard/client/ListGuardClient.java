@@ -164,6 +164,14 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
+   * As {@link #existsAsync}, for a directory that the caller is about to change. That change then
+   * needs no request to find it.
+   */
+  public CompletableFuture<Boolean> resolveIfExistsAsync(String path) {
+    return callWithPath(path, namespace::resolveIfExists);
+  }
+
+  /**
    * Returns true as soon as {@code path} exists, or false if it is absent after {@code timeout}. An
    * outage fails the call only if it outlasts {@code timeout}.
    */

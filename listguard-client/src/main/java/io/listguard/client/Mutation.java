@@ -27,6 +27,8 @@ final class Mutation {
   /** Added to the timeout for each path, so that a large batch is not abandoned. */
   private static final long PROCESSING_NANOS_PER_PATH = 500_000;
 
+  private static final int MAX_ANNOUNCED_PATH_COUNT = 4;
+
   private final MutationRequest.Builder request = MutationRequest.newBuilder();
   private final Map<NamespacePath, List<Target.Builder>> targetsByParent = new LinkedHashMap<>();
   private final List<String> removedPaths = new ArrayList<>();
@@ -143,6 +145,16 @@ final class Mutation {
 
   List<NamespacePath> getParents() {
     return List.copyOf(targetsByParent.keySet());
+  }
+
+  /** Returns the names in {@code parent} that a small mutation reads, and none for a larger one. */
+  List<String> getUpcomingNames(NamespacePath parent) {
+    return pathCount > MAX_ANNOUNCED_PATH_COUNT
+        ? List.of()
+        : targetsByParent.getOrDefault(parent, List.of()).stream()
+            .map(target -> NamespacePath.parse(target.getPath()).getName())
+            .distinct()
+            .toList();
   }
 
   /**

@@ -95,6 +95,19 @@ final class NamespaceClient {
         lookup(path).thenApply(unused -> true), ErrorCode.NOT_FOUND, () -> completedFuture(false));
   }
 
+  /** As {@link #checkExists}. The handle of a directory at {@code path} is cached afterwards. */
+  CompletableFuture<Boolean> resolveIfExists(NamespacePath path) {
+    return Futures.recover(
+        resolveDirectory(path, /* createMissing= */ false).thenApply(unused -> true),
+        RequestException.class,
+        failure ->
+            switch (failure.getCode()) {
+              case NOT_FOUND -> completedFuture(false);
+              case NOT_A_DIRECTORY, PERMISSION_DENIED -> checkExists(path);
+              default -> throw failure;
+            });
+  }
+
   /** Returns the directory that {@code path} leads to at some instant during the call. */
   CompletableFuture<ResolvedDirectory> resolveDirectory(NamespacePath path, boolean createMissing) {
     return resolve(path, createMissing, sender.createDeadline());
@@ -103,7 +116,7 @@ final class NamespaceClient {
   /** Returns the directory that the parent of {@code path} leads to, or has recently led to. */
   CompletableFuture<ResolvedDirectory> resolveParent(NamespacePath path) {
     return resolveThroughCache(
-            List.of(path.getParent()), /* createMissing= */ false, sender.createDeadline())
+            List.of(path.getParent()), unused -> List.of(), /* createMissing= */ false, sender.createDeadline())
         .thenApply(resolved -> resolved.get(0));
   }
 
@@ -120,7 +133,7 @@ final class NamespaceClient {
           }
         };
     return resolve(
-        path.getParent(), path.getName(), check, options.createParents(), sender.createDeadline());
+        path.getParent(), ResolveRequest.newBuilder().setChildName(path.getName()), check, options.createParents(), sender.createDeadline());
   }
 
   CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
@@ -311,17 +324,17 @@ final class NamespaceClient {
 
   private CompletableFuture<ResolvedDirectory> resolve(
       NamespacePath path, boolean createMissing, long deadline) {
-    return resolve(path, "", unused -> {}, createMissing, deadline);
+    return resolve(path, ResolveRequest.newBuilder(), unused -> {}, createMissing, deadline);
   }
 
-  /** Passes the entry at {@code childName}, if there is one, to {@code childCheck}. */
+  /** Passes the entry at the child name of {@code request}, if there is one, to {@code childCheck}. */
   private CompletableFuture<ResolvedDirectory> resolve(
       NamespacePath path,
-      String childName,
+      ResolveRequest.Builder request,
       Consumer<Entry> childCheck,
       boolean createMissing,
       long deadline) {
-    var request = ResolveRequest.newBuilder().setPath(path.toString()).setChildName(childName);
+    request.setPath(path.toString());
     CompletableFuture<ResolvedDirectory> resolved =
         sender
             .send(Request.newBuilder().setResolve(request), RetryPolicy.forRead(deadline))
@@ -372,7 +385,7 @@ final class NamespaceClient {
     CompletableFuture<List<ResolvedDirectory>> resolution =
         createParents && guarded
             ? Futures.mapAll(parents, parent -> resolveForWrite(mutation, parent, deadline))
-            : resolveThroughCache(parents, createParents, deadline);
+            : resolveThroughCache(parents, mutation::getUpcomingNames, createParents, deadline);
     return Calls.recover(
             resolution,
             ErrorCode.PERMISSION_DENIED,
@@ -397,7 +410,7 @@ final class NamespaceClient {
   private CompletableFuture<ResolvedDirectory> resolveForWrite(
       Mutation mutation, NamespacePath parent, long deadline) {
     CompletableFuture<ResolvedDirectory> resolved =
-        resolveThroughCache(List.of(parent), /* createMissing= */ false, deadline)
+        resolveThroughCache(List.of(parent), mutation::getUpcomingNames, /* createMissing= */ false, deadline)
             .thenApply(directories -> directories.get(0));
     return mutation.removesFrom(parent) ? resolved : recoverAtAncestor(resolved, parent, deadline);
   }
@@ -436,7 +449,7 @@ final class NamespaceClient {
   }
 
   private CompletableFuture<List<ResolvedDirectory>> resolveThroughCache(
-      List<NamespacePath> paths, boolean createMissing, long deadline) {
+      List<NamespacePath> paths, Function<NamespacePath, List<String>> upcomingNames, boolean createMissing, long deadline) {
     List<ResolvedDirectory> resolved = new ArrayList<>(paths.size());
     List<NamespacePath> misses = new ArrayList<>();
     long incarnation = sender.getClusterTime().incarnation();
@@ -455,7 +468,7 @@ final class NamespaceClient {
         Lists.partition(misses, MAX_CONCURRENT_RESOLUTIONS).iterator();
     return Futures.repeatWhile(
             () ->
-                Futures.mapAll(groups.next(), path -> resolve(path, createMissing, deadline))
+                Futures.mapAll(groups.next(), path -> resolve(path, ResolveRequest.newBuilder().addAllUpcomingNames(upcomingNames.apply(path)), unused -> {}, createMissing, deadline))
                     .thenAccept(resolved::addAll)
                     .thenApply(unused -> groups.hasNext()))
         .thenApply(unused -> resolved);

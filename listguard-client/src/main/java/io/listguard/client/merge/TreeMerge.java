@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * destination has appeared since it was planned. So the rules hold at the instant of the commit.
  */
 public record TreeMerge(ListGuardClient client, CommitRules rules) {
-  private static final int MAX_CONCURRENT_DIRECTORIES = 64;
+  private static final int MAX_CONCURRENT_DIRECTORIES = 128;
 
   /** A move, with the entries of its source if its destination exists. */
   private record Inspection(Move move, @Nullable Listing entries) {}
@@ -89,8 +89,10 @@ public record TreeMerge(ListGuardClient client, CommitRules rules) {
     if (getAction(move) == ConflictAction.REPLACE) {
       return wholeMove;
     }
-    return client
-        .existsAsync(move.destination())
+    // A destination with an action may stay unchanged, and so needs no handle.
+    return (getAction(move) == null
+            ? client.resolveIfExistsAsync(move.destination())
+            : client.existsAsync(move.destination()))
         .thenCompose(
             exists ->
                 exists

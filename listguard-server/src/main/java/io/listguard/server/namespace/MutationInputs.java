@@ -104,6 +104,8 @@ final class MutationInputs {
 
   private final Removal.Kind emptyRemovalKind;
   private final ObservedAbsences absences;
+  private final EarlyLookups earlyLookups;
+  private final Map<SlotKey, EarlyLookups.Lookup> takenLookups = new ConcurrentHashMap<>();
 
   /** Set for a mutation that is large enough to share LIST requests. */
   private @Nullable ConcurrencyLimiter listLimiter;
@@ -120,6 +122,7 @@ final class MutationInputs {
       long timestamp,
       ObservedAbsences absences) {
     this.absences = absences;
+    this.earlyLookups = namespace.getEarlyLookups();
     this.listener = listener;
     this.emptyRemovalKind = emptyRemovalKind;
     this.index = namespace.getIndex();
@@ -287,7 +290,8 @@ final class MutationInputs {
           transaction.requireNoEntry(key);
         } else {
           unindexedNames.add(key.name());
-          transaction.requireEmptySince(key, absences.getObservationStart(key, timestamp));
+          takenLookups.computeIfAbsent(key, earlyLookups::takeLookup);
+          transaction.requireEmptySince(key, absences.getObservationStart(key, getLookupStart(key)));
         }
       }
     }
@@ -295,6 +299,16 @@ final class MutationInputs {
       observedNames.put(parent.getId(), unindexedNames);
     }
     return unindexedNames;
+  }
+
+  /** Returns a timestamp that precedes this attempt's answers of the store about {@code slot}. */
+  private long getLookupStart(SlotKey slot) {
+    EarlyLookups.Lookup lookup = takenLookups.get(slot);
+    return lookup == null ? timestamp : Math.min(timestamp, lookup.timestamp());
+  }
+
+  private long getEarliestLookupStart() {
+    return takenLookups.keySet().stream().map(this::getLookupStart).reduce(timestamp, Math::min);
   }
 
   /** Applies the observation rule for a refusal, which is logged without any conditions. */
@@ -309,7 +323,7 @@ final class MutationInputs {
                         .getSlots(
                             observed.getKey(),
                             observed.getValue(),
-                            absences.getEarliestStart(timestamp),
+                            absences.getEarliestStart(getEarliestLookupStart()),
                             later)));
   }
 
@@ -364,8 +378,13 @@ final class MutationInputs {
         .thenCompose(
             modes ->
                 modes.getKeyMode(key, listener.estimateStoreTime()) == DirectoryMode.EXCLUSIVE
-                    ? absences.lookUpUnlessAbsent(slot, timestamp, () -> view.lookUpFlat(key))
+                    ? absences.lookUpUnlessAbsent(slot, getLookupStart(slot), () -> lookUpExclusiveKey(view, slot, key))
                     : lookUpSharedKey(view, key, usuallyAbsent));
+  }
+
+  private CompletableFuture<Optional<Entry>> lookUpExclusiveKey(StoreView view, SlotKey slot, String key) {
+    EarlyLookups.Lookup lookup = takenLookups.get(slot);
+    return lookup == null ? view.lookUpFlat(key) : view.finishFlatLookup(key, lookup);
   }
 
   /** A key that is usually absent nearly always needs its HEAD, which then runs beside the LIST. */
@@ -392,7 +411,7 @@ final class MutationInputs {
       Map<IndexedDirectory, Map<String, Entry>> childrenByParent) {
     return Futures.runAll(
             childrenByParent.entrySet(),
-            children -> overlay.adoptNow(children.getKey(), children.getValue(), timestamp))
+            children -> overlay.adoptNow(children.getKey(), children.getValue(), getEarliestLookupStart()))
         .thenRun(
             () -> {
               absences.keepForNextAttempt();

@@ -1,5 +1,7 @@
 package io.listguard.server.namespace;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStore;
@@ -18,7 +20,9 @@ import io.listguard.server.index.common.SharedCaller;
 import io.listguard.server.index.coordinator.Index;
 import io.listguard.server.index.format.SlotKey;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -28,6 +32,7 @@ import java.util.function.Supplier;
 /** Lookups and mutations. Futures fail with a {@link RequestException}. */
 public final class NamespaceService {
   private static final int MAX_RESOLVE_CONFLICTS = 50;
+  private static final int MAX_UPCOMING_NAME_COUNT = 4;
   private static final Duration INITIAL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_JOIN_DELAY = Duration.ofSeconds(1);
@@ -44,6 +49,7 @@ public final class NamespaceService {
   private final Overlay overlay;
   private final ProtectedPaths protectedPaths;
   private final HistoryCache history;
+  private final EarlyLookups earlyLookups;
   private final Map<BatchKey, RunningBatch> runningBatches = new ConcurrentHashMap<>();
   private final Map<SlotKey, CompletableFuture<Boolean>> runningAdoptions =
       new ConcurrentHashMap<>();
@@ -57,6 +63,7 @@ public final class NamespaceService {
     this.paths = new PathResolver(index);
     this.storeView = new StoreView(store, index, listener, StoreRecords.NO_CUTOFF);
     this.history = new HistoryCache(index);
+    this.earlyLookups = new EarlyLookups(scheduler);
     this.overlay = new Overlay(index, paths, storeView, history, listener);
     this.protectedPaths = new ProtectedPaths(index, this);
 
@@ -78,13 +85,19 @@ public final class NamespaceService {
 
   /** Returns a handle for mutations in a directory, after adopting its store-only ancestors. */
   public CompletableFuture<DirectoryHandle> resolve(NamespacePath path) {
-    return resolve(path, 0);
+    return resolve(path, /* upcomingNames= */ List.of());
+  }
+
+  /** As {@link #resolve(NamespacePath)}, for a mutation that will read {@code upcomingNames}. */
+  public CompletableFuture<DirectoryHandle> resolve(
+      NamespacePath path, List<String> upcomingNames) {
+    return resolve(path, upcomingNames, 0);
   }
 
   /** Resolves the parent of {@code child} and looks up {@code child}, in one timestamp round. */
   public CompletableFuture<Response> resolveWithChild(NamespacePath child) {
     CompletableFuture<Long> round = index.takeTimestamp();
-    return resolve(child.getParent(), 0, round)
+    return resolve(child.getParent(), /* upcomingNames= */ List.of(), 0, round)
         .thenCombine(
             round.thenCompose(timestamp -> overlay.lookUp(child, timestamp)),
             (handle, entry) -> {
@@ -94,12 +107,16 @@ public final class NamespaceService {
             });
   }
 
-  private CompletableFuture<DirectoryHandle> resolve(NamespacePath path, int conflictCount) {
-    return resolve(path, conflictCount, index.takeTimestamp());
+  private CompletableFuture<DirectoryHandle> resolve(
+      NamespacePath path, List<String> upcomingNames, int conflictCount) {
+    return resolve(path, upcomingNames, conflictCount, index.takeTimestamp());
   }
 
   private CompletableFuture<DirectoryHandle> resolve(
-      NamespacePath path, int conflictCount, CompletableFuture<Long> round) {
+      NamespacePath path,
+      List<String> upcomingNames,
+      int conflictCount,
+      CompletableFuture<Long> round) {
     return round.thenCompose(
         timestamp ->
             paths
@@ -112,8 +129,9 @@ public final class NamespaceService {
                       }
                       if (location instanceof Location.Unindexed unindexed) {
                         return Futures.recover(
-                            joinOrAdoptBoundary(path, unindexed.boundary(), timestamp)
-                                .thenCompose(unused -> resolve(path, conflictCount)),
+                            joinOrAdoptBoundary(
+                                    path, upcomingNames, unindexed.boundary(), timestamp)
+                                .thenCompose(unused -> resolve(path, upcomingNames, conflictCount)),
                             ConflictException.class,
                             conflict -> {
                               if (conflictCount == MAX_RESOLVE_CONFLICTS) {
@@ -123,7 +141,8 @@ public final class NamespaceService {
                               }
                               return Futures.backOff(
                                       scheduler, conflictCount, INITIAL_DELAY, MAX_DELAY)
-                                  .thenCompose(unused -> resolve(path, conflictCount + 1));
+                                  .thenCompose(
+                                      unused -> resolve(path, upcomingNames, conflictCount + 1));
                             });
                       }
                       boolean missing =
@@ -138,9 +157,14 @@ public final class NamespaceService {
    * ended, because its answer may precede that call.
    */
   private CompletableFuture<Void> joinOrAdoptBoundary(
-      NamespacePath path, Position boundary, long timestamp) {
+      NamespacePath path, List<String> upcomingNames, Position boundary, long timestamp) {
     Supplier<CompletableFuture<Void>> adoption =
-        () -> adoptBoundary(path, boundary, timestamp).thenRun(() -> {});
+        () ->
+            adoptBoundary(
+                path,
+                boundary.toPath().equals(path) ? upcomingNames : List.of(),
+                boundary,
+                timestamp);
     var adopted = new CompletableFuture<Boolean>();
     SlotKey slot = boundary.toSlotKey();
     CompletableFuture<Boolean> running = runningAdoptions.putIfAbsent(slot, adopted);
@@ -162,29 +186,47 @@ public final class NamespaceService {
             });
   }
 
-  private CompletableFuture<Long> adoptBoundary(
-      NamespacePath path, Position boundary, long timestamp) {
+  /** {@code upcomingNames} are children of {@code boundary}. */
+  private CompletableFuture<Void> adoptBoundary(
+      NamespacePath path, List<String> upcomingNames, Position boundary, long timestamp) {
     var unindexed =
         new Location.Unindexed(boundary, boundary.parent().getBackingPrefix() + boundary.name());
     StoreView view = storeView.forMutation().forDirectory(boundary.parent());
+    String prefix = unindexed.key() + "/";
+    Map<String, EarlyLookups.Lookup> lookups = new ConcurrentHashMap<>();
     return listener
         .readModes()
         .thenCompose(
-            modes ->
-                modes.getKeyMode(unindexed.key() + "/", listener.estimateStoreTime())
-                        == DirectoryMode.EXCLUSIVE
-                    ? view.lookUpDirectory(unindexed.key())
-                    : view.lookUp(unindexed.key()))
+            modes -> {
+              if (modes.getKeyMode(prefix, listener.estimateStoreTime()) == DirectoryMode.SHARED) {
+                return view.lookUp(unindexed.key());
+              }
+              CompletableFuture<Optional<Entry>> directory = view.lookUpDirectory(unindexed.key());
+              for (String name : Iterables.limit(upcomingNames, MAX_UPCOMING_NAME_COUNT)) {
+                if (NamespacePath.isValidName(name)
+                    && Utf8.encodedLength(prefix + name) <= ObjectStore.MAX_KEY_BYTES) {
+                  lookups.put(name, view.startFlatLookup(prefix + name, timestamp));
+                }
+              }
+              return directory;
+            })
         .thenCompose(
             entry -> {
               if (entry.isPresent() && entry.get().hasDirectory()) {
-                return overlay.adoptNow(
-                    boundary.parent(), Map.of(boundary.name(), entry.get()), timestamp);
+                return overlay
+                    .adoptNow(boundary.parent(), Map.of(boundary.name(), entry.get()), timestamp)
+                    .thenAccept(
+                        adopted -> {
+                          long directoryId = adopted.get(0).getDirectory().getDirectoryId();
+                          lookups.forEach(
+                              (name, lookup) ->
+                                  earlyLookups.addLookup(new SlotKey(directoryId, name), lookup));
+                        });
               }
               return index
                   .takeTimestamp()
                   .thenCompose(later -> overlay.isStillUnindexed(path, unindexed, timestamp, later))
-                  .thenApply(
+                  .thenAccept(
                       valid -> {
                         throw valid
                             ? NamespaceErrors.create(
@@ -271,6 +313,10 @@ public final class NamespaceService {
 
   public HistoryCache getHistory() {
     return history;
+  }
+
+  EarlyLookups getEarlyLookups() {
+    return earlyLookups;
   }
 
   public Index getIndex() {

@@ -199,13 +199,16 @@ public final class Overlay {
         .orElse(NamespacePath.ROOT);
   }
 
-  /** Adopts {@code children} of a directory resolved at {@code since}, in their own transaction. */
-  CompletableFuture<Long> adoptNow(
+  /**
+   * Adopts {@code children} of a directory resolved at {@code since}, in their own transaction, and
+   * returns their entries.
+   */
+  CompletableFuture<List<Entry>> adoptNow(
       IndexedDirectory directory, Map<String, Entry> children, long since) {
     Transaction transaction = index.beginTransaction();
     transaction.requireUnmoved(directory.pathIds(), since);
     return adopt(transaction, directory.getId(), children, since)
-        .thenCompose(unused -> transaction.commit());
+        .thenCompose(adopted -> transaction.commit().thenApply(unused -> adopted));
   }
 
   /**
@@ -240,7 +243,7 @@ public final class Overlay {
                         return Futures.recover(
                                 adoptNow(parent, Map.of(name, entry), timestamp),
                                 ConflictException.class,
-                                conflict -> completedFuture(timestamp))
+                                conflict -> completedFuture(List.of()))
                             .thenCompose(unused -> index.takeTimestamp())
                             .thenCompose(later -> adoptUnlisted(path, marker, later));
                       });

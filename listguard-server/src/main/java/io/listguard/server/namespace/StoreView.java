@@ -244,8 +244,27 @@ public final class StoreView {
    * {@code key}.
    */
   CompletableFuture<Optional<Entry>> lookUpFlat(String key) {
+    return readFlatPage(key, listPage(createFlatLookup(key)));
+  }
+
+  /** Sends the first request of {@link #lookUpFlat}. {@code key} is within the store's limit. */
+  EarlyLookups.Lookup startFlatLookup(String key, long timestamp) {
+    return new EarlyLookups.Lookup(timestamp, store.listObjects(createFlatLookup(key)));
+  }
+
+  /** As {@link #lookUpFlat}, with the page of {@link #startFlatLookup}. */
+  CompletableFuture<Optional<Entry>> finishFlatLookup(String key, EarlyLookups.Lookup lookup) {
+    recordListing(key);
+    return readFlatPage(key, filterPage(lookup.page(), lookup.timestamp()));
+  }
+
+  private static ListRequest createFlatLookup(String key) {
+    return ListRequest.ofPrefix(key).withMaxKeys(FLAT_LOOKUP_PAGE_SIZE);
+  }
+
+  private CompletableFuture<Optional<Entry>> readFlatPage(String key, CompletableFuture<ListPage> filtered) {
     String prefix = key.substring(0, key.lastIndexOf('/') + 1);
-    return listPage(ListRequest.ofPrefix(key).withMaxKeys(FLAT_LOOKUP_PAGE_SIZE))
+    return filtered
         .thenCompose(
             page -> {
               var ownForms =
@@ -362,10 +381,12 @@ public final class StoreView {
       return CompletableFuture.completedFuture(new ListPage(List.of(), List.of(), null));
     }
     long since = index.getLatestTimestamp();
+    return filterPage(store.listObjects(request), since);
+  }
+
+  private CompletableFuture<ListPage> filterPage(CompletableFuture<ListPage> listed, long since) {
     return convertFailure(
-        store
-            .listObjects(request)
-            .thenCompose(page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)));
+        listed.thenCompose(page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)));
   }
 
   /** Returns a scanner for one run, which reads this view. */
