@@ -31,11 +31,15 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "isParentMerged = {0}")
+@ValueSource(booleans = {false, true})
 class AtomicCommitterIT {
   private final ListGuardFileSystem fileSystem = SharedCluster.getFileSystem();
-  private final String parent = SharedCluster.createUniquePath();
-  private final Path table = new Path(SharedCluster.getUri() + parent + "/table");
+  private final String parent;
+  private final Path table;
   private final Configuration configuration = SharedCluster.createConfiguration();
   private Attempt driver;
 
@@ -52,6 +56,12 @@ class AtomicCommitterIT {
       committer.commitJob(context);
       return this;
     }
+  }
+
+  AtomicCommitterIT(boolean isParentMerged) throws IOException {
+    parent =
+        isParentMerged ? SharedCluster.createMergedDirectory() : SharedCluster.createUniquePath();
+    table = new Path(SharedCluster.getUri() + parent + "/table");
   }
 
   @BeforeEach

@@ -7,15 +7,12 @@ import com.google.common.base.Stopwatch;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.client.merge.CommitRules;
 import io.listguard.hadoop.commit.AtomicCommitter;
-import io.listguard.objectstore.ObjectMetadata;
-import io.listguard.objectstore.s3.S3Config;
-import io.listguard.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
@@ -32,16 +29,10 @@ class ExistingTableCommitIT {
 
   @BeforeEach
   void writeTable() throws IOException {
-    try (var simulator = SharedCluster.CLUSTER.connectSimulator();
-        var store =
-            new S3ObjectStore(S3Config.fromEnvironment(SharedCluster.CLUSTER.getEnvironment()))) {
-      simulator.configure(Map.of("simulator.list-lag", "0s"));
-      for (String name : List.of("_SUCCESS", "day=1/old", "day=2/old")) {
-        String key = parent.substring(1) + "/table/" + name;
-        store.putObject(key, ByteBuffer.allocate(1), ObjectMetadata.EMPTY, null).join();
-      }
-      simulator.configure(Map.of("simulator.list-lag", "90s"));
-    }
+    SharedCluster.CLUSTER.writeListedObjects(
+        Stream.of("_SUCCESS", "day=1/old", "day=2/old")
+            .map(name -> parent.substring(1) + "/table/" + name)
+            .toList());
   }
 
   @ParameterizedTest

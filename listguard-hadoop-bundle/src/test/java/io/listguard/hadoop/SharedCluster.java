@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
@@ -50,6 +51,13 @@ final class SharedCluster {
       throw new UncheckedIOException(e);
     }
     return "/tests/" + UUID.randomUUID();
+  }
+
+  /** Returns an empty directory that only the store has, so it is merged and shared. */
+  static String createMergedDirectory() throws IOException {
+    String key = "existing-" + UUID.randomUUID();
+    CLUSTER.writeListedObjects(List.of(key + "/"));
+    return "/" + key;
   }
 
   static Configuration createConfiguration() {

@@ -7,6 +7,7 @@ import io.listguard.client.ListGuardClient;
 import io.listguard.client.listing.ListOptions;
 import io.listguard.launcher.ClusterProcess;
 import io.listguard.protocol.listing.ListingEntry;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -21,21 +22,29 @@ class SparkIT {
   @Test
   @Tag("external-clients")
   void atomicCommitterShowsOnlyWholeJobsOnSpark3() throws Exception {
-    checkAtomicCommits("spark-sql_2.12", "3.5.10", "index-0");
+    checkAtomicCommits(
+        "spark-sql_2.12", "3.5.10", SharedCluster.createMergedDirectory(), "index-0");
+  }
+
+  @Test
+  @Tag("spark")
+  void atomicCommitterShowsOnlyWholeJobsUnderANewParentOnSpark3() throws Exception {
+    checkAtomicCommits("spark-sql_2.12", "3.5.10", createNewDirectory(), "index-2");
   }
 
   @Test
   @Tag("spark")
   void atomicCommitterShowsOnlyWholeJobsOnSpark4() throws Exception {
-    checkAtomicCommits("spark-sql_2.13", "4.3.0", "index-1");
+    checkAtomicCommits("spark-sql_2.13", "4.3.0", createNewDirectory(), "index-1");
   }
 
-  private static void checkAtomicCommits(String artifact, String version, String killedNode)
-      throws Exception {
+  private static void checkAtomicCommits(
+      String artifact, String version, String parent, String killedNode) throws Exception {
     List<Long> fileCounts =
         runExample(
             Programs.resolveSpark(artifact, version),
             "-Dspark.sql.sources.commitProtocolClass=io.listguard.hadoop.spark.AtomicCommitProtocol",
+            parent,
             killedNode);
 
     // Each of 4 tasks writes one file a day: 10 days, then 6, then 8 more, then 2 days replaced.
@@ -51,17 +60,22 @@ class SparkIT {
         runExample(
             Programs.resolveSpark(artifact, version),
             "-Dspark.hadoop.mapreduce.fileoutputcommitter.algorithm.version=" + algorithm,
+            createNewDirectory(),
             killedNode);
 
     assertThat(fileCounts).endsWith(48L).hasSizeGreaterThan(5);
   }
 
+  private static String createNewDirectory() throws IOException {
+    String path = "/" + UUID.randomUUID();
+    SharedCluster.getFileSystem().getClient().createDirectory(path);
+    return path;
+  }
+
   /** Returns each change in the table's file count that a concurrent reader saw. */
-  private static List<Long> runExample(String classPath, String option, String killedNode)
-      throws Exception {
+  private static List<Long> runExample(
+      String classPath, String option, String parent, String killedNode) throws Exception {
     ListGuardClient reader = SharedCluster.getFileSystem().getClient();
-    String parent = "/" + UUID.randomUUID();
-    reader.createDirectory(parent);
     var job = new FutureTask<>(() -> runSpark(classPath, option, parent + "/table"));
     new Thread(job).start();
 

@@ -2,13 +2,20 @@ package io.listguard.launcher;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import io.listguard.common.Units;
+import io.listguard.objectstore.ObjectMetadata;
+import io.listguard.objectstore.s3.S3Config;
+import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.simulator.SimulatorControl;
+import io.listguard.simulator.SimulatorSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,6 +100,20 @@ public final class LocalCluster implements Closeable {
 
   public SimulatorControl connectSimulator() throws IOException {
     return SimulatorControl.connect(getProcesses(ProcessRole.STORE).get(0).getSettings());
+  }
+
+  /** Writes an empty object at each key, directly to the simulator, which lists it at once. */
+  public void writeListedObjects(List<String> keys) throws IOException {
+    Duration lag =
+        getProcesses(ProcessRole.STORE).get(0).getSettings().get(SimulatorSettings.LIST_LAG);
+    try (var simulator = connectSimulator();
+        var store = new S3ObjectStore(S3Config.fromEnvironment(getEnvironment()))) {
+      simulator.configure(Map.of(SimulatorSettings.LIST_LAG.key(), "0s"));
+      for (String key : keys) {
+        store.putObject(key, ByteBuffer.allocate(0), ObjectMetadata.EMPTY, null).join();
+      }
+      simulator.configure(Map.of(SimulatorSettings.LIST_LAG.key(), Units.formatDuration(lag)));
+    }
   }
 
   /** Starts the processes that are not running, and waits until all serve requests. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,17 @@ class ExternalClientsIT {
   @Test
   void boto3PassesItsSuite() throws Exception {
     runPython("src/test/python/test_boto3.py");
+  }
+
+  @Test
+  void pyarrowChangesExistingObjectsWithItsDefaultTimeouts() throws Exception {
+    cluster.writeListedObjects(
+        Stream.of("1/deleted", "1/kept", "2/source", "3/a", "3/b")
+            .map(name -> "existing/day=" + name)
+            .toList());
+
+    assertThat(runPython("src/test/python/change_existing_objects.py").lines())
+        .containsExactlyInAnyOrder("day=1/kept", "day=2/destination");
   }
 
   @Test
