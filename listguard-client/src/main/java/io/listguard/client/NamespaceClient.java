@@ -116,7 +116,10 @@ final class NamespaceClient {
   /** Returns the directory that the parent of {@code path} leads to, or has recently led to. */
   CompletableFuture<ResolvedDirectory> resolveParent(NamespacePath path) {
     return resolveThroughCache(
-            List.of(path.getParent()), unused -> List.of(), /* createMissing= */ false, sender.createDeadline())
+            List.of(path.getParent()),
+            unused -> List.of(),
+            /* createMissing= */ false,
+            sender.createDeadline())
         .thenApply(resolved -> resolved.get(0));
   }
 
@@ -133,7 +136,11 @@ final class NamespaceClient {
           }
         };
     return resolve(
-        path.getParent(), ResolveRequest.newBuilder().setChildName(path.getName()), check, options.createParents(), sender.createDeadline());
+        path.getParent(),
+        ResolveRequest.newBuilder().setChildName(path.getName()),
+        check,
+        options.createParents(),
+        sender.createDeadline());
   }
 
   CompletableFuture<ResolvedDirectory> createDirectory(NamespacePath path) {
@@ -327,7 +334,9 @@ final class NamespaceClient {
     return resolve(path, ResolveRequest.newBuilder(), unused -> {}, createMissing, deadline);
   }
 
-  /** Passes the entry at the child name of {@code request}, if there is one, to {@code childCheck}. */
+  /**
+   * Passes the entry at the child name of {@code request}, if there is one, to {@code childCheck}.
+   */
   private CompletableFuture<ResolvedDirectory> resolve(
       NamespacePath path,
       ResolveRequest.Builder request,
@@ -410,7 +419,8 @@ final class NamespaceClient {
   private CompletableFuture<ResolvedDirectory> resolveForWrite(
       Mutation mutation, NamespacePath parent, long deadline) {
     CompletableFuture<ResolvedDirectory> resolved =
-        resolveThroughCache(List.of(parent), mutation::getUpcomingNames, /* createMissing= */ false, deadline)
+        resolveThroughCache(
+                List.of(parent), mutation::getUpcomingNames, /* createMissing= */ false, deadline)
             .thenApply(directories -> directories.get(0));
     return mutation.removesFrom(parent) ? resolved : recoverAtAncestor(resolved, parent, deadline);
   }
@@ -449,7 +459,10 @@ final class NamespaceClient {
   }
 
   private CompletableFuture<List<ResolvedDirectory>> resolveThroughCache(
-      List<NamespacePath> paths, Function<NamespacePath, List<String>> upcomingNames, boolean createMissing, long deadline) {
+      List<NamespacePath> paths,
+      Function<NamespacePath, List<String>> upcomingNames,
+      boolean createMissing,
+      long deadline) {
     List<ResolvedDirectory> resolved = new ArrayList<>(paths.size());
     List<NamespacePath> misses = new ArrayList<>();
     long incarnation = sender.getClusterTime().incarnation();
@@ -468,7 +481,16 @@ final class NamespaceClient {
         Lists.partition(misses, MAX_CONCURRENT_RESOLUTIONS).iterator();
     return Futures.repeatWhile(
             () ->
-                Futures.mapAll(groups.next(), path -> resolve(path, ResolveRequest.newBuilder().addAllUpcomingNames(upcomingNames.apply(path)), unused -> {}, createMissing, deadline))
+                Futures.mapAll(
+                        groups.next(),
+                        path ->
+                            resolve(
+                                path,
+                                ResolveRequest.newBuilder()
+                                    .addAllUpcomingNames(upcomingNames.apply(path)),
+                                unused -> {},
+                                createMissing,
+                                deadline))
                     .thenAccept(resolved::addAll)
                     .thenApply(unused -> groups.hasNext()))
         .thenApply(unused -> resolved);

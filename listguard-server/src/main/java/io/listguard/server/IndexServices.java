@@ -264,7 +264,8 @@ public final class IndexServices implements AutoCloseable {
   private CompletableFuture<RpcMessage<Response>> resolveDirectory(ResolveRequest request) {
     NamespacePath path = NamespacePath.parse(request.getPath());
     return request.getChildName().isEmpty()
-        ? toReply(namespace.resolve(path, request.getUpcomingNamesList()), Response.Builder::setResolve)
+        ? toReply(
+            namespace.resolve(path, request.getUpcomingNamesList()), Response.Builder::setResolve)
         : namespace
             .resolveWithChild(path.resolve(request.getChildName()))
             .thenApply(RpcMessage::of);

@@ -291,7 +291,8 @@ final class MutationInputs {
         } else {
           unindexedNames.add(key.name());
           takenLookups.computeIfAbsent(key, earlyLookups::takeLookup);
-          transaction.requireEmptySince(key, absences.getObservationStart(key, getLookupStart(key)));
+          transaction.requireEmptySince(
+              key, absences.getObservationStart(key, getLookupStart(key)));
         }
       }
     }
@@ -378,11 +379,13 @@ final class MutationInputs {
         .thenCompose(
             modes ->
                 modes.getKeyMode(key, listener.estimateStoreTime()) == DirectoryMode.EXCLUSIVE
-                    ? absences.lookUpUnlessAbsent(slot, getLookupStart(slot), () -> lookUpExclusiveKey(view, slot, key))
+                    ? absences.lookUpUnlessAbsent(
+                        slot, getLookupStart(slot), () -> lookUpExclusiveKey(view, slot, key))
                     : lookUpSharedKey(view, key, usuallyAbsent));
   }
 
-  private CompletableFuture<Optional<Entry>> lookUpExclusiveKey(StoreView view, SlotKey slot, String key) {
+  private CompletableFuture<Optional<Entry>> lookUpExclusiveKey(
+      StoreView view, SlotKey slot, String key) {
     EarlyLookups.Lookup lookup = takenLookups.get(slot);
     return lookup == null ? view.lookUpFlat(key) : view.finishFlatLookup(key, lookup);
   }
@@ -411,7 +414,8 @@ final class MutationInputs {
       Map<IndexedDirectory, Map<String, Entry>> childrenByParent) {
     return Futures.runAll(
             childrenByParent.entrySet(),
-            children -> overlay.adoptNow(children.getKey(), children.getValue(), getEarliestLookupStart()))
+            children ->
+                overlay.adoptNow(children.getKey(), children.getValue(), getEarliestLookupStart()))
         .thenRun(
             () -> {
               absences.keepForNextAttempt();

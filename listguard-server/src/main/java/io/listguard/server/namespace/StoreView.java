@@ -262,28 +262,28 @@ public final class StoreView {
     return ListRequest.ofPrefix(key).withMaxKeys(FLAT_LOOKUP_PAGE_SIZE);
   }
 
-  private CompletableFuture<Optional<Entry>> readFlatPage(String key, CompletableFuture<ListPage> filtered) {
+  private CompletableFuture<Optional<Entry>> readFlatPage(
+      String key, CompletableFuture<ListPage> filtered) {
     String prefix = key.substring(0, key.lastIndexOf('/') + 1);
-    return filtered
-        .thenCompose(
-            page -> {
-              var ownForms =
-                  new ListPage(
-                      page.objects().stream()
-                          .filter(
-                              object ->
-                                  DirectoryMarkers.getKeyForms(key).contains(object.key())
-                                      && !object.key().endsWith("/"))
-                          .toList(),
-                      page.streamKeys().anyMatch(listed -> listed.startsWith(key + "/"))
-                          ? List.of(key + "/")
-                          : List.of(),
-                      null);
-              Entry entry = getChildren(prefix, ownForms).get(key.substring(prefix.length()));
-              return page.nextContinuationToken() == null || (entry != null && entry.hasDirectory())
-                  ? completedFuture(Optional.ofNullable(entry))
-                  : lookUpListed(key);
-            });
+    return filtered.thenCompose(
+        page -> {
+          var ownForms =
+              new ListPage(
+                  page.objects().stream()
+                      .filter(
+                          object ->
+                              DirectoryMarkers.getKeyForms(key).contains(object.key())
+                                  && !object.key().endsWith("/"))
+                      .toList(),
+                  page.streamKeys().anyMatch(listed -> listed.startsWith(key + "/"))
+                      ? List.of(key + "/")
+                      : List.of(),
+                  null);
+          Entry entry = getChildren(prefix, ownForms).get(key.substring(prefix.length()));
+          return page.nextContinuationToken() == null || (entry != null && entry.hasDirectory())
+              ? completedFuture(Optional.ofNullable(entry))
+              : lookUpListed(key);
+        });
   }
 
   private CompletableFuture<Optional<Entry>> lookUpEachForm(String key) {
@@ -386,7 +386,8 @@ public final class StoreView {
 
   private CompletableFuture<ListPage> filterPage(CompletableFuture<ListPage> listed, long since) {
     return convertFailure(
-        listed.thenCompose(page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)));
+        listed.thenCompose(
+            page -> records.filterPage(page, cutoffSecond, since, snapshotTimestamp)));
   }
 
   /** Returns a scanner for one run, which reads this view. */
