@@ -38,6 +38,8 @@ public final class Committer {
   /** Limits what the prepares of one transaction add to the sequencer's log. */
   private static final int MAX_DEFERRABLE_BYTES = 4096;
 
+  private static final int MAX_DEFERRABLE_GROUP_BYTES = 4 * MAX_DEFERRABLE_BYTES;
+
   /** With thousands in flight, all would outlive their locks' timeout and abort. */
   private static final int MAX_TWO_PHASE_COUNT = 256;
 
@@ -192,7 +194,7 @@ public final class Committer {
     boolean deferrable =
         !background
             && updates.values().stream().mapToLong(Update::getSerializedSize).sum()
-                <= MAX_DEFERRABLE_BYTES;
+                <= (isGroup ? MAX_DEFERRABLE_GROUP_BYTES : MAX_DEFERRABLE_BYTES);
     TwoPhaseCommit transaction = beginTwoPhase(background, deferrable);
     CompletableFuture<Long> committed =
         transaction.commitAfter(

@@ -34,6 +34,12 @@ final class GroupCommitter {
   private static final Duration MAX_GROWN_DELAY = Duration.ofMillis(100);
 
   /**
+   * On a node with many callers, a commit counts as in flight for this long. Groups would otherwise
+   * shrink as commits get faster, until their messages had used the gain.
+   */
+  private static final Duration MIN_BUSY_COMMIT_DURATION = Duration.ofMillis(30);
+
+  /**
    * Commits, and fails as {@link Transaction#commit} does. A conflict of a group is reported only
    * after the release of its locks, which its parts would otherwise meet.
    */
@@ -68,9 +74,13 @@ final class GroupCommitter {
   }
 
   private CompletableFuture<Void> commitMembers(List<Member> members) {
-    return members.size() == 1
-        ? commitGroup(members)
-        : Futures.runAll(splitIntoGroups(members), this::commitGroup);
+    CompletableFuture<Void> ended =
+        members.size() == 1
+            ? commitGroup(members)
+            : Futures.runAll(splitIntoGroups(members), this::commitGroup);
+    return scheduler.hasManyCallers()
+        ? CompletableFuture.allOf(ended, scheduler.sleep(MIN_BUSY_COMMIT_DURATION))
+        : ended;
   }
 
   /** A member that overlaps an earlier one commits alone, and the partitions order the two. */

@@ -69,6 +69,11 @@ public final class BufferedRows implements RowReader {
         });
   }
 
+  /** Returns whether {@code key} was written, or read ahead. Range deletes do not count. */
+  public boolean isKnown(ByteString key) {
+    return knownValues.containsKey(key);
+  }
+
   public RowBatch getWrites() {
     return writes;
   }

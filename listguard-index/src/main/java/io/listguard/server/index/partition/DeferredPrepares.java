@@ -29,6 +29,7 @@ final class DeferredPrepares {
   private final LockTable locks;
   private final List<Prepare> prepares = new ArrayList<>();
   private long loggedSequence;
+  private long drainedSequence;
   private long lastSequence;
 
   DeferredPrepares(RowReader rows, LockTable locks) {
@@ -58,7 +59,15 @@ final class DeferredPrepares {
     return ++lastSequence;
   }
 
-  /** Moves the unresolved prepares to {@code writes}, which must be applied before the next add. */
+  /** Returns whether the chunk was deferred, and no append has included it yet. */
+  synchronized boolean contains(TransactionId id, int chunkIndex) {
+    return prepares.stream()
+        .anyMatch(
+            prepare ->
+                prepare.getTransactionId().equals(id) && prepare.getChunkIndex() == chunkIndex);
+  }
+
+  /** Moves the unresolved prepares to {@code writes}. They count until {@link #confirmAppend}. */
   synchronized void drainTo(RowBatch writes) {
     if (prepares.isEmpty()) {
       return;
@@ -72,6 +81,11 @@ final class DeferredPrepares {
     }
     prepares.clear();
     writes.put(SEQUENCE_KEY, Int64Value.of(lastSequence).toByteString());
-    loggedSequence = lastSequence;
+    drainedSequence = lastSequence;
+  }
+
+  /** Records that the writes of the last {@link #drainTo} are applied. */
+  synchronized void confirmAppend() {
+    loggedSequence = Math.max(loggedSequence, drainedSequence);
   }
 }

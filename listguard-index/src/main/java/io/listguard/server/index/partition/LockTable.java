@@ -12,6 +12,7 @@ import io.listguard.server.index.proto.RowQuery;
 import io.listguard.server.index.proto.RowUpdate;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardUpdate;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotUpdate;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.proto.Update;
@@ -221,6 +222,38 @@ final class LockTable {
 
   synchronized Optional<Outcome> findOutcome(TransactionId id) {
     return Optional.ofNullable(transactions.get(id)).map(transaction -> transaction.outcome);
+  }
+
+  /**
+   * Returns what the holder of a slot's lock writes to it, if that is known to have committed by
+   * {@code timestamp} and no transaction locks the whole shard.
+   */
+  Optional<Slot> findCommittedWrite(long directoryId, String name, long timestamp) {
+    ShardLocks locks = shards.get(directoryId);
+    return locks == null
+        ? Optional.empty()
+        : findCommittedWrite(locks, directoryId, name, timestamp);
+  }
+
+  private synchronized Optional<Slot> findCommittedWrite(
+      ShardLocks locks, long directoryId, String name, long timestamp) {
+    PreparedTransaction holder =
+        locks.exclusiveHolder != null ? null : transactions.get(locks.names.get(name));
+    Outcome outcome = holder == null ? null : holder.outcome;
+    if (holder == null || outcome == null || !isCommittedBy(outcome, timestamp)) {
+      return Optional.empty();
+    }
+    return holder.chunks.values().stream()
+        .flatMap(update -> update.getShardsList().stream())
+        .filter(shard -> shard.getDirectoryId() == directoryId)
+        .flatMap(shard -> shard.getSlotsList().stream())
+        .filter(slot -> slot.hasWrite() && slot.getName().equals(name))
+        .findFirst()
+        .map(slot -> PartitionBatch.getWrittenSlot(slot, outcome.getCommitTimestamp()));
+  }
+
+  static boolean isCommittedBy(Outcome outcome, long timestamp) {
+    return outcome.hasCommitTimestamp() && outcome.getCommitTimestamp() <= timestamp;
   }
 
   synchronized boolean isDeferrable(TransactionId id) {

@@ -41,6 +41,7 @@ import io.listguard.server.storage.Row;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -70,14 +71,16 @@ final class PartitionBatch {
   private final SlotStore store;
   private final BufferedRows rows;
   private final Map<SlotKey, SlotState> slots = new HashMap<>();
-  private final List<Prepare> prepares = new ArrayList<>();
+
   private final Map<OperationPlanner, List<Row>> mergeableRows = new LinkedHashMap<>();
   private final LockTable locks;
   private final long horizon;
   private final long timestamp;
   private final Map<Long, ShardWriter> shards = new LinkedHashMap<>();
   private final Set<Long> droppedIds = new LinkedHashSet<>();
+  private final List<Update> writesAndReleases = new ArrayList<>();
   private long lastDropTimestamp;
+  private boolean expiresRows;
 
   /** {@code timestamp} is the timestamp of the batch's direct writes. */
   PartitionBatch(SlotStore store, LockTable locks, long horizon, long timestamp) {
@@ -108,6 +111,7 @@ final class PartitionBatch {
       throw new ConflictException("A directory on the path may have moved");
     }
     check(write.getUpdate(), null);
+    writesAndReleases.add(write.getUpdate());
     apply(write.getUpdate(), timestamp);
   }
 
@@ -127,23 +131,26 @@ final class PartitionBatch {
     return getSlot(directoryId, name).slot;
   }
 
-  void prepare(Prepare prepare, Prepare packed, long nowNanos) {
+  /** Prepares without a write. */
+  void checkAndLock(Prepare prepare, long nowNanos) {
     check(prepare.getUpdate(), prepare.getTransactionId());
     locks.lock(prepare, nowNanos);
-    prepares.add(prepare);
+  }
+
+  void prepare(Prepare prepare, Prepare packed, long nowNanos) {
+    checkAndLock(prepare, nowNanos);
     rows.put(
         getPreparedKey(prepare.getTransactionId(), prepare.getChunkIndex()), packed.toByteString());
   }
 
-  /** Returns the accepted prepares, in order. */
-  List<Prepare> getPrepares() {
-    return prepares;
-  }
-
-  void resolve(TransactionId id, int chunkIndex, Outcome outcome) {
+  /** The chunk has a row only if it is {@code logged}. */
+  void resolve(TransactionId id, int chunkIndex, Outcome outcome, boolean logged) {
     Update update = locks.unlock(id, chunkIndex);
     if (update != null) {
-      rows.delete(getPreparedKey(id, chunkIndex));
+      writesAndReleases.add(update);
+      if (logged) {
+        rows.delete(getPreparedKey(id, chunkIndex));
+      }
       if (outcome.hasCommitTimestamp()) {
         for (ShardUpdate shard : update.getShardsList()) {
           if (Iterables.any(shard.getSlotsList(), SlotUpdate::hasWrite)) {
@@ -161,6 +168,7 @@ final class PartitionBatch {
    */
   @CanIgnoreReturnValue
   DroppedShards expireBefore(long newHorizon) {
+    expiresRows = true;
     PinRows.Retention pinned = PinRows.expirePins(rows, newHorizon);
     DirtyShards.expireHistory(rows, ShardRows.readHorizon(rows), newHorizon, pinned);
     rows.put(ShardRows.HORIZON_KEY, Int64Value.of(newHorizon).toByteString());
@@ -354,13 +362,17 @@ final class PartitionBatch {
 
   private void writeSlot(ShardWriter writer, SlotUpdate update, long writeTimestamp) {
     SlotState state = getSlot(writer.getDirectoryId(), update.getName());
-    Slot slot = update.getWrite();
-    if (ShardRows.isOccupied(slot) && slot.getVersion() == 0) {
-      slot = slot.toBuilder().setVersion(writeTimestamp).build();
-    }
+    Slot slot = getWrittenSlot(update, writeTimestamp);
     writer.writeSlot(writeTimestamp, update.getName(), state.slot, slot, !update.getUnrecorded());
     state.slot = slot;
     state.writeTimestamp = writeTimestamp;
+  }
+
+  static Slot getWrittenSlot(SlotUpdate update, long writeTimestamp) {
+    Slot slot = update.getWrite();
+    return ShardRows.isOccupied(slot) && slot.getVersion() == 0
+        ? slot.toBuilder().setVersion(writeTimestamp).build()
+        : slot;
   }
 
   private void loadSlots(ShardUpdate shard) {
@@ -414,6 +426,42 @@ final class PartitionBatch {
     DroppedShards.putRows(rows, lastDropTimestamp, droppedIds);
     shards.values().forEach(shard -> shard.finish(rows.getWrites()));
     return rows.getWrites();
+  }
+
+  /**
+   * Returns whether the check of {@code update} could depend on this finished batch being applied,
+   * or {@code update} needs a lock that the batch releases.
+   */
+  boolean overlaps(Update update) {
+    Set<ByteString> keys = new HashSet<>();
+    for (RowUpdate row : update.getRowsList()) {
+      if (!PartitionRequests.isCommutative(row)) {
+        keys.add(row.getKey());
+      }
+    }
+    return expiresRows
+        || Iterables.any(keys, rows::isKnown)
+        || Iterables.any(
+            writesAndReleases,
+            other ->
+                Iterables.any(other.getRowsList(), row -> keys.contains(row.getKey()))
+                    || haveOverlappingShards(update, other));
+  }
+
+  private static boolean haveOverlappingShards(Update update, Update other) {
+    for (ShardUpdate shard : update.getShardsList()) {
+      for (ShardUpdate otherShard : other.getShardsList()) {
+        if (shard.getDirectoryId() == otherShard.getDirectoryId()
+            && (PartitionRequests.isExclusive(shard)
+                || PartitionRequests.isExclusive(otherShard)
+                || !Collections.disjoint(
+                    new HashSet<>(Lists.transform(shard.getSlotsList(), SlotUpdate::getName)),
+                    Lists.transform(otherShard.getSlotsList(), SlotUpdate::getName)))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Updates the store's cache, once the result of {@link #finish} is applied. */

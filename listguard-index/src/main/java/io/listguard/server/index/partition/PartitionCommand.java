@@ -18,8 +18,7 @@ record PartitionCommand(
     WRITE,
     /** Changes nothing that a reader sees. */
     PREPARE,
-    /** A prepare that needs no append if its batch has no other kind of command. */
-    DEFERRABLE_PREPARE,
+
     /** Releases locks or space, so it is never refused and runs first. */
     RELEASE
   }

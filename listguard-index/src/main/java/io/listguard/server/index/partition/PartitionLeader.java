@@ -36,6 +36,7 @@ import io.listguard.server.index.proto.RowResults;
 import io.listguard.server.index.proto.ShardQueries;
 import io.listguard.server.index.proto.ShardQuery;
 import io.listguard.server.index.proto.ShardResult;
+import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.TransactionId;
 import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
@@ -231,6 +232,9 @@ public final class PartitionLeader {
 
   private CompletableFuture<PeerResponse> readShard(
       ShardQuery query, long timestamp, boolean expensive) {
+    if (findCommittedWrite(query, timestamp).isPresent()) {
+      return readCommittedWrite(query, timestamp);
+    }
     // A read of named slots waits only for the holders of those names.
     boolean awaitsAllWrites =
         !query.hasSoleLockHolder() && !(query.hasGet() && locks.hasLocks(query.getDirectoryId()));
@@ -260,6 +264,45 @@ public final class PartitionLeader {
                         barrier,
                         /* expensive= */ true,
                         () -> runShardQuery(query, timestamp, awaitsAllWrites)));
+  }
+
+  /** Returns the answer to a lookup that an unresolved commit gives, if there is one. */
+  private Optional<Slot> findCommittedWrite(ShardQuery query, long timestamp) {
+    boolean isLookup =
+        query.getGet().getNamesCount() == 1
+            && !query.hasSoleLockHolder()
+            && query.getChangedSince() >= timestamp;
+    return isLookup
+        ? locks.findCommittedWrite(query.getDirectoryId(), query.getGet().getNames(0), timestamp)
+        : Optional.empty();
+  }
+
+  /**
+   * Answers a lookup without starting the batch that resolves its slot's lock. The batch in flight
+   * may release that lock and write the slot again, so the lock counts only if it outlasts that.
+   */
+  private CompletableFuture<PeerResponse> readCommittedWrite(ShardQuery query, long timestamp) {
+    return writer
+        .awaitBatch(query.getDirectoryId(), timestamp)
+        .thenComposeAsync(
+            unused -> {
+              Optional<Slot> written = findCommittedWrite(query, timestamp);
+              return readAfter(
+                  written.isPresent()
+                      ? CompletableFuture.completedFuture(null)
+                      : writer.awaitBatch(),
+                  /* expensive= */ false,
+                  () -> {
+                    var response =
+                        runShardQuery(query, timestamp, /* hasAllWrites= */ false).toBuilder();
+                    // A result for another epoch has no slot.
+                    for (var named : response.getShardBuilder().getSlotsBuilderList()) {
+                      written.ifPresent(named::setSlot);
+                    }
+                    return response.build();
+                  });
+            },
+            scheduler.getCallerExecutor());
   }
 
   /** With {@code hasAllWrites}, each write to the shard up to {@code timestamp} is applied. */
@@ -402,8 +445,7 @@ public final class PartitionLeader {
                     .orElseGet(() -> sequencer.getOutcome(id, timestamp))
                     .thenCompose(
                         outcome ->
-                            outcome.hasCommitTimestamp()
-                                    && outcome.getCommitTimestamp() <= timestamp
+                            LockTable.isCommittedBy(outcome, timestamp)
                                 ? writer.resolve(id, outcome, /* background= */ false)
                                 : CompletableFuture.completedFuture(null)))
         .thenCompose(unused -> batch);

@@ -36,9 +36,7 @@ import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +56,9 @@ import org.jspecify.annotations.Nullable;
  * after a read has arrived has a timestamp above that read's. Nothing is appended before the
  * sequencer has registered the term.
  *
- * <p>A batch of only deferrable prepares is not appended. They were checked against applied rows
- * alone, and the next append includes them.
+ * <p>A deferrable prepare is in no batch. It is checked against the applied rows, ahead of the
+ * queued commands, and the next append includes it. It waits while a batch is evaluated, and until
+ * one that it overlaps is applied, so its check holds whether or not the batch in flight commits.
  */
 final class PartitionWriter {
   private static final class BatchInFlight {
@@ -71,15 +70,17 @@ final class PartitionWriter {
 
   /** How long a command lets its batch wait for others (journal/1111-cost-of-a-log-entry.md). */
   private enum Urgency {
-    /** File operations and background work. */
+    /** File operations, background work, and the resolution of a small transaction's commit. */
     PACED,
     /** Other direct writes, such as a mkdir, and a backlog of background work. */
     EXPEDITED,
-    /** The steps of a foreground two-phase commit, and a release for which a reader waits. */
+    /** Other steps of a foreground two-phase commit, and a release for which a reader waits. */
     IMMEDIATE
   }
 
   private record ChunkId(TransactionId transactionId, int index) {}
+
+  private record WaitingPrepare(Prepare prepare, Waiter<PeerResponse> waiter) {}
 
   private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -103,7 +104,13 @@ final class PartitionWriter {
   private final List<Resolve> deferredResolves = new ArrayList<>();
   private final Map<ChunkId, CompletableFuture<PeerResponse>> pendingReleases =
       new ConcurrentHashMap<>();
+  private List<WaitingPrepare> waitingPrepares = new ArrayList<>();
   private boolean running;
+  private boolean evaluating;
+
+  /** The batch in flight, from the end of its evaluation. */
+  private @Nullable PartitionBatch evaluatedBatch;
+
   private boolean scheduled;
 
   /** The highest among the queued commands. */
@@ -174,21 +181,42 @@ final class PartitionWriter {
   }
 
   CompletableFuture<PeerResponse> prepare(Prepare packed, boolean background) {
-    return submitPrepare(
-        UpdatePacker.unpackPrepare(packed), PreparedRows.createValue(packed), background);
+    Prepare prepare = UpdatePacker.unpackPrepare(packed);
+    return prepare.getDeferrable()
+        ? deferOrSubmitPrepare(prepare)
+        : submitPrepare(prepare, PreparedRows.createValue(packed), background);
+  }
+
+  /** A prepare that meets a lock joins a batch, in which the queued releases run first. */
+  private synchronized CompletableFuture<PeerResponse> deferOrSubmitPrepare(Prepare prepare) {
+    boolean blocked =
+        evaluating || (evaluatedBatch != null && evaluatedBatch.overlaps(prepare.getUpdate()));
+    if (blocked && waitingPrepares.size() < Table.DEFERRED_PREPARE_CAPACITY) {
+      var waiting = new WaitingPrepare(prepare, Waiter.createForCaller(scheduler));
+      waitingPrepares.add(waiting);
+      return waiting.waiter.result();
+    }
+    if (blocked
+        || leadership.getEnd().isDone()
+        || !deferredPrepares.hasCapacity(1)
+        || !locks.isAvailable(prepare)) {
+      return submitPrepare(prepare, PreparedRows.createValue(prepare), /* background= */ false);
+    }
+    pacer.recordRemoteArrival();
+    reservations.checkUnreserved(prepare.getUpdate());
+    new PartitionBatch(slots, rows, locks, horizon, /* timestamp= */ 0)
+        .checkAndLock(prepare, scheduler.nanoTime());
+    var deferred =
+        DeferredPrepare.newBuilder().setTerm(term).setSequence(deferredPrepares.add(prepare));
+    return CompletableFuture.completedFuture(
+        PeerResponse.newBuilder().setDeferred(deferred).build());
   }
 
   private synchronized CompletableFuture<PeerResponse> submitPrepare(
       Prepare prepare, Prepare packed, boolean background) {
-    boolean deferrable =
-        prepare.getDeferrable()
-            && deferredPrepares.hasCapacity(1)
-            && (deferredResolves.isEmpty() || locks.isAvailable(prepare));
-    if (!deferrable) {
-      submitDeferredResolves(background);
-    }
+    submitDeferredResolves(background);
     return submit(
-        deferrable ? PartitionCommand.Kind.DEFERRABLE_PREPARE : PartitionCommand.Kind.PREPARE,
+        PartitionCommand.Kind.PREPARE,
         prepare.getUpdate(),
         background,
         batch -> {
@@ -197,13 +225,18 @@ final class PartitionWriter {
         });
   }
 
-  /** On a quiet node, a deferrable prepare stays locked until {@link #submitDeferredResolves}. */
+  /**
+   * A deferrable prepare that has committed stays locked until the next batch, or on a quiet node
+   * until {@link #submitDeferredResolves}.
+   */
   synchronized CompletableFuture<Void> resolveOrDefer(Resolve resolve, boolean background) {
-    if (pacer.isBusy()
-        || deferredResolves.size() + 1 >= Table.DEFERRED_PREPARE_CAPACITY
-        || !locks.isDeferrable(resolve.getTransactionId())) {
-      submitDeferredResolves(background);
-      return resolve(resolve.getTransactionId(), resolve.getOutcome(), background);
+    boolean deferrable = locks.isDeferrable(resolve.getTransactionId());
+    boolean busy = pacer.isBusy();
+    if (busy || deferredResolves.size() + 1 >= Table.DEFERRED_PREPARE_CAPACITY || !deferrable) {
+      boolean paced =
+          background || (busy && deferrable && resolve.getOutcome().hasCommitTimestamp());
+      submitDeferredResolves(paced);
+      return resolve(resolve.getTransactionId(), resolve.getOutcome(), paced);
     }
     deferredResolves.add(resolve);
     return DONE;
@@ -242,7 +275,13 @@ final class PartitionWriter {
               PartitionCommand.Kind.RELEASE,
               update,
               background,
-              batch -> batch.resolve(chunkId.transactionId, chunkId.index, outcome));
+              batch ->
+                  batch.resolve(
+                      chunkId.transactionId,
+                      chunkId.index,
+                      outcome,
+                      /* logged= */ !deferredPrepares.contains(
+                          chunkId.transactionId, chunkId.index)));
       pendingReleases.put(chunkId, release);
       Periodic.ignoreResult(
           release.handle((response, failure) -> pendingReleases.remove(chunkId) != null));
@@ -411,11 +450,11 @@ final class PartitionWriter {
 
   private void append(BatchInFlight batch, List<PartitionCommand> commands) {
     var rejections = new RuntimeException[commands.size()];
-    var responses = new PeerResponse[commands.size()];
-    Arrays.fill(responses, PeerResponse.newBuilder().setTimestamp(batch.timestamp).build());
+    var response = PeerResponse.newBuilder().setTimestamp(batch.timestamp).build();
     Futures.addCallback(
         Futures.call(
             () -> {
+              startEvaluation();
               var evaluation =
                   new PartitionBatch(slots, filteredRows, locks, horizon, batch.timestamp);
               for (int i = 0; i < commands.size(); i++) {
@@ -425,13 +464,7 @@ final class PartitionWriter {
                   rejections[i] = e;
                 }
               }
-              if (isDeferrable(commands)) {
-                Iterator<Prepare> accepted = evaluation.getPrepares().iterator();
-                Arrays.setAll(
-                    responses,
-                    i -> rejections[i] == null ? deferPrepare(accepted.next()) : responses[i]);
-                return DONE;
-              }
+
               evaluation
                   .findSplitCandidates(splitter.getThreshold())
                   .forEach(splitter::requestSplit);
@@ -439,10 +472,17 @@ final class PartitionWriter {
               RowBatch writes = evaluation.finish();
               deferredPrepares.drainTo(writes);
               filteredRows.addRows(writes);
-              return writes.getWrites().isEmpty()
-                  ? DONE
-                  : rows.appendBatch(results.packResults(writes), leadership::append)
-                      .thenRun(evaluation::publish);
+              if (writes.getWrites().isEmpty()) {
+                return DONE;
+              }
+              RowBatch packed = results.packResults(writes);
+              endEvaluation(evaluation);
+              return rows.appendBatch(packed, leadership::append)
+                  .thenRun(
+                      () -> {
+                        evaluation.publish();
+                        deferredPrepares.confirmAppend();
+                      });
             }),
         unused -> {
           finishBatch(batch);
@@ -450,7 +490,7 @@ final class PartitionWriter {
               Lists.transform(commands, PartitionCommand::waiter),
               (result, i) -> {
                 if (rejections[i] == null) {
-                  result.complete(responses[i]);
+                  result.complete(response);
                 } else {
                   result.completeExceptionally(rejections[i]);
                 }
@@ -464,19 +504,6 @@ final class PartitionWriter {
         });
   }
 
-  private boolean isDeferrable(List<PartitionCommand> commands) {
-    return deferredPrepares.hasCapacity(commands.size())
-        && commands.stream()
-            .allMatch(command -> command.kind() == PartitionCommand.Kind.DEFERRABLE_PREPARE);
-  }
-
-  private PeerResponse deferPrepare(Prepare prepare) {
-    return PeerResponse.newBuilder()
-        .setDeferred(
-            DeferredPrepare.newBuilder().setTerm(term).setSequence(deferredPrepares.add(prepare)))
-        .build();
-  }
-
   private void failBatch(BatchInFlight batch, List<PartitionCommand> commands, Throwable failure) {
     finishBatch(batch);
     Waiter.completeAll(
@@ -487,11 +514,33 @@ final class PartitionWriter {
   private void finishBatch(BatchInFlight batch) {
     batchInFlight = null;
     batch.done.complete(null);
+    endEvaluation(/* appendedBatch= */ null);
     synchronized (this) {
       running = false;
       if (!queue.isEmpty()) {
         requestBatch(Urgency.PACED, executor);
       }
     }
+  }
+
+  private synchronized void startEvaluation() {
+    evaluating = true;
+  }
+
+  /** Retries the waiting prepares. {@code appendedBatch} is null if nothing is left in flight. */
+  private void endEvaluation(@Nullable PartitionBatch appendedBatch) {
+    List<WaitingPrepare> prepares;
+    List<CompletableFuture<PeerResponse>> responses = new ArrayList<>();
+    synchronized (this) {
+      evaluating = false;
+      evaluatedBatch = appendedBatch;
+      prepares = waitingPrepares;
+      waitingPrepares = new ArrayList<>();
+      prepares.forEach(
+          waiting -> responses.add(Futures.call(() -> deferOrSubmitPrepare(waiting.prepare))));
+    }
+    Waiter.completeAll(
+        Lists.transform(prepares, WaitingPrepare::waiter),
+        (result, i) -> Futures.forward(responses.get(i), result));
   }
 }

@@ -217,7 +217,8 @@ class SlotStorePropertiesTest {
       batch.resolve(
           committed.prepare().getTransactionId(),
           0,
-          Outcome.newBuilder().setCommitTimestamp(committed.timestamp()).build());
+          Outcome.newBuilder().setCommitTimestamp(committed.timestamp()).build(),
+          /* logged= */ true);
       List<SlotUpdate> writes = committed.prepare().getUpdate().getShards(0).getSlotsList();
       writes.forEach(write -> lockedNames.remove(write.getName()));
       recordWrites(writes, committed.timestamp());
