@@ -35,6 +35,7 @@ import io.listguard.server.index.slots.SlotStoreConfig;
 import io.listguard.server.replication.Leadership;
 import io.listguard.server.storage.RowBatch;
 import io.listguard.server.storage.RowReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -83,6 +84,10 @@ final class PartitionWriter {
   private record WaitingPrepare(Prepare prepare, Waiter<PeerResponse> waiter) {}
 
   private static final int MAX_SINGLE_REQUEST_WEIGHT = 16;
+
+  /** The least time between the batches that {@link SequentialWriters} start in one partition. */
+  private static final Duration SEQUENTIAL_BATCH_INTERVAL = Duration.ofMillis(16);
+
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final Leadership leadership;
@@ -95,6 +100,7 @@ final class PartitionWriter {
   private final AdmissionQueue queue = new AdmissionQueue();
 
   private final Pacer pacer;
+  private final SequentialWriters sequentialWriters;
   private final Executor executor;
   private final ResultBlocks results;
   private final HeaderCache rows;
@@ -112,6 +118,7 @@ final class PartitionWriter {
   private @Nullable PartitionBatch evaluatedBatch;
 
   private boolean scheduled;
+  private long lastStartNanos;
 
   /** The highest among the queued commands. */
   private Urgency urgency = Urgency.PACED;
@@ -130,6 +137,8 @@ final class PartitionWriter {
       Pacer pacer,
       SlotStoreConfig slotConfig) {
     this.pacer = pacer;
+    this.lastStartNanos = scheduler.nanoTime();
+    this.sequentialWriters = new SequentialWriters(lastStartNanos);
     this.executor = scheduler.getGroupExecutor(leadership.getGroupId());
     this.results = new ResultBlocks(leadership.getRows());
     this.rows = new HeaderCache(results);
@@ -167,17 +176,45 @@ final class PartitionWriter {
   synchronized CompletableFuture<PeerResponse> write(
       Update update, boolean background, WritePlanner planner) {
     submitDeferredResolves(/* background= */ true);
-    return submit(
-        PartitionCommand.Kind.WRITE,
-        update,
-        background,
-        planner.isFileOperation() ? Urgency.PACED : Urgency.EXPEDITED,
-        batch -> {
-          DirectWrite write = planner.planWrite(batch);
-          reservations.checkUnreserved(write.getUpdate());
-          batch.write(write, timestamps.getMoves());
-          planner.finishWrite(batch);
-        });
+    CompletableFuture<PeerResponse> written =
+        submit(
+            PartitionCommand.Kind.WRITE,
+            update,
+            background,
+            planner.isFileOperation() ? Urgency.PACED : Urgency.EXPEDITED,
+            batch -> {
+              DirectWrite write = planner.planWrite(batch);
+              reservations.checkUnreserved(write.getUpdate());
+              batch.write(write, timestamps.getMoves());
+              planner.finishWrite(batch);
+            });
+    // The shards of a split directory each get too few of its operations to tell.
+    if (planner.isFileOperation() && update.getShards(0).getEpoch() == 0) {
+      expediteIfSequential(update.getShards(0).getDirectoryId(), written);
+    }
+    return written;
+  }
+
+  private synchronized void expediteIfSequential(
+      long directoryId, CompletableFuture<PeerResponse> written) {
+    long nowNanos = scheduler.nanoTime();
+    boolean sequential = sequentialWriters.recordArrival(directoryId, nowNanos);
+    Periodic.ignoreResult(
+        written.whenComplete(
+            (response, failure) ->
+                sequentialWriters.recordReply(directoryId, scheduler.nanoTime())));
+    if (sequential && !queue.isEmpty() && pacer.isBusy()) {
+      long previousStartNanos = lastStartNanos;
+      long delayNanos = previousStartNanos + SEQUENTIAL_BATCH_INTERVAL.toNanos() - nowNanos;
+      scheduler.scheduleBatchSignal(
+          Duration.ofNanos(Math.max(0, delayNanos)), () -> startUnlessStarted(previousStartNanos));
+    }
+  }
+
+  private synchronized void startUnlessStarted(long previousStartNanos) {
+    if (lastStartNanos == previousStartNanos) {
+      requestBatch(Urgency.IMMEDIATE, executor);
+    }
   }
 
   CompletableFuture<PeerResponse> prepare(Prepare packed, boolean background) {
@@ -410,6 +447,7 @@ final class PartitionWriter {
       }
       running = true;
 
+      lastStartNanos = scheduler.nanoTime();
       commands = queue.takeBatch();
       urgency = queue.isEmpty() ? Urgency.PACED : Urgency.EXPEDITED;
     }
