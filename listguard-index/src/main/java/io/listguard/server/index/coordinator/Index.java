@@ -38,9 +38,6 @@ public final class Index {
   private static final Duration FAN_OUT_INTERVAL = Duration.ofMillis(500);
   private static final int FAN_OUT_BURST_COUNT = 32;
 
-  /** Range deletes slow all reads until a flush, so small directories use none. */
-  private static final int MAX_CLEARED_SLOT_COUNT = 256;
-
   private static final int MAX_UNRESERVED_SLOT_COUNT = 1024;
 
   private final TransactionConfig config;
@@ -219,14 +216,6 @@ public final class Index {
       int partition, ByteString key, long timestamp) {
     return readRows(partition, List.of(RowQuery.newBuilder().setStartKey(key).build()), timestamp)
         .thenApply(results -> results.get(0).stream().map(Row::value).findFirst());
-  }
-
-  /**
-   * Returns whether {@code slotCount} slots are better left to {@link Transaction#dropDirectory}
-   * than cleared.
-   */
-  public boolean prefersRangeDelete(int slotCount) {
-    return slotCount > Math.min(MAX_CLEARED_SLOT_COUNT, config.splitThreshold());
   }
 
   /** Returns whether a transaction on {@code slotCount} slots is too slow to rely on retries. */

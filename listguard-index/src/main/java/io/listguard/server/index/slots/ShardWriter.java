@@ -1,5 +1,6 @@
 package io.listguard.server.index.slots;
 
+import com.google.protobuf.ByteString;
 import io.listguard.server.index.format.KeyBuilder;
 import io.listguard.server.index.format.ShardRows;
 import io.listguard.server.index.proto.ShardHeader;
@@ -14,6 +15,9 @@ import java.util.List;
  * and with a write-back the changed blocks. The batch must be the only one in flight.
  */
 public final class ShardWriter {
+  /** Range deletes slow all reads until a flush, so small directories use none. */
+  private static final int MAX_SINGLY_DELETED_BLOCK_COUNT = 16;
+
   private record SlotWrite(
       long timestamp, String name, Slot replaced, Slot slot, boolean recorded) {}
 
@@ -214,9 +218,22 @@ public final class ShardWriter {
   }
 
   private void deleteBlocks(RowBatch writes, boolean tombstones, long blockCount) {
-    if (blockCount > 0) {
-      KeyBuilder keys = SlotBlock.newKeyPrefix(tombstones, directoryId);
+    KeyBuilder keys = SlotBlock.newKeyPrefix(tombstones, directoryId);
+    ByteString lastKey = SlotBlock.getKey(tombstones, directoryId, SlotBlock.NO_UPPER_BOUND);
+    if (blockCount > MAX_SINGLY_DELETED_BLOCK_COUNT) {
       writes.deleteRange(keys.build(), keys.buildPrefixEnd());
+    } else if (blockCount == 1 && store.getRows().get(lastKey) != null) {
+      writes.delete(lastKey);
+    } else if (blockCount > 0) {
+      store
+          .getRows()
+          .scan(
+              keys.build(),
+              keys.buildPrefixEnd(),
+              row -> {
+                writes.delete(row.key());
+                return true;
+              });
     }
   }
 }

@@ -13,7 +13,6 @@ import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.DirectWrite;
 import io.listguard.server.index.proto.Slot;
 import io.listguard.server.index.proto.SlotOperation;
-import io.listguard.server.storage.Row;
 import io.listguard.server.testing.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -50,8 +49,6 @@ class SequentialWritersTest {
           public ByteString getResultKey(SlotOperation operation) {
             return KEY;
           }
-
-          
         });
     cluster.getGroups().forEach(group -> group.elect(node.process(), node.transactions()));
     world.runFor(Duration.ofMillis(600));

@@ -3,7 +3,6 @@ package io.listguard.server.reconciler.delete;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.FileEntry;
 import io.listguard.server.bucket.marker.MarkerFinder;
@@ -113,7 +112,7 @@ public record DirectoryPurger(
   /** Returns the task's row, whose cursor has passed {@code page}. */
   private CompletableFuture<StoredRow> purgePage(
       StoredRow row, DirectoryTask task, DirectoryRead page) {
-    boolean clearsSlots = !index.prefersRangeDelete(Ints.saturatedCast(page.slotCount()));
+
     CompletableFuture<StoredRow> purged = completedFuture(row);
     for (List<NamedSlot> chunk :
         Lists.partition(page.slots(), ChangeBatch.MAX_ITEMS_PER_TRANSACTION)) {
@@ -121,38 +120,26 @@ public record DirectoryPurger(
           purged.thenCompose(
               current ->
                   subtrees.readAndRun(
-                      task,
-                      chunk,
-                      descendants -> purgeChunk(current, task, chunk, descendants, clearsSlots)));
+                      task, chunk, descendants -> purgeChunk(current, task, chunk, descendants)));
     }
     return purged;
   }
 
   private CompletableFuture<StoredRow> purgeChunk(
-      StoredRow row,
-      DirectoryTask task,
-      List<NamedSlot> chunk,
-      Map<Long, Contents> descendants,
-      boolean clearsSlots) {
+      StoredRow row, DirectoryTask task, List<NamedSlot> chunk, Map<Long, Contents> descendants) {
     long directoryId = ReconcilerKeys.getId(row);
     Transaction transaction = index.beginBackgroundTransaction();
     var releases = new SubtreeReleases();
     releaseSlots(transaction, directoryId, task, chunk, descendants, releases);
     releases.writeRows(transaction, recorder, row.address().partition());
-    if (clearsSlots) {
-      clearSlots(transaction, directoryId, chunk);
-    }
+
     String lastName = chunk.get(chunk.size() - 1).getName();
     StoredRow advanced =
         row.replace(transaction, task.toBuilder().setResumeAfter(lastName).build());
     return transaction.commit().thenApply(unused -> advanced);
   }
 
-  private static void clearSlots(Transaction transaction, long directoryId, List<NamedSlot> slots) {
-    slots.forEach(named -> transaction.clearSlot(new SlotKey(directoryId, named.getName())));
-  }
-
-  /** Removes a whole small directory in {@code transaction}. */
+  /** Removes a whole small directory in {@code transaction}. Its slots stay until the horizon. */
   private void purgeDirectory(
       Transaction transaction,
       long directoryId,
@@ -163,8 +150,7 @@ public record DirectoryPurger(
     SmallDirectory directory = contents.directory();
     releaseSlots(
         transaction, directoryId, task, directory.entries().slots(), descendants, releases);
-    clearSlots(transaction, directoryId, directory.entries().slots());
-    clearSlots(transaction, directoryId, contents.tombstones());
+
     directory.getRows(Table.SLOT_TASK).forEach(row -> row.address().delete(transaction));
     directory.getRows(Table.MOVED_DIRECTORY).forEach(row -> row.address().delete(transaction));
     for (StoredRow row : directory.getRows(Table.MARKER)) {
