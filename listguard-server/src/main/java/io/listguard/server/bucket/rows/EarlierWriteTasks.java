@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.index.format.Table;
+import io.listguard.server.index.proto.RowQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,18 @@ public record EarlierWriteTasks(RowFinder rows) {
 
   /** Returns the rows of the imports at, above and below {@code prefix}. */
   public CompletableFuture<List<StoredRow>> findOverlapping(String prefix) {
+    // Each rename of a directory calls this, and nearly always finds nothing. So it first asks in a
+    // request that concurrent renames share.
+    RowQuery probe = RowFinder.createRangeQuery(Table.IMPORT.newKey().add(prefix), /* limit= */ 1);
+    return rows.runSmallQueries(ReconcilerKeys.GLOBAL_PARTITION, List.of(probe))
+        .thenCompose(
+            found -> found.get(0).isEmpty() ? completedFuture(List.of()) : scanAtOrBelow(prefix))
+        .thenCombine(
+            findAtOrAbove(ReconcilerKeys.getListingPrefix(prefix)),
+            (below, above) -> Stream.concat(above.stream(), below.stream()).toList());
+  }
+
+  private CompletableFuture<List<StoredRow>> scanAtOrBelow(String prefix) {
     List<StoredRow> below = new ArrayList<>();
     return rows.scanRows(
             List.of(ReconcilerKeys.GLOBAL_PARTITION),
@@ -41,9 +54,7 @@ public record EarlierWriteTasks(RowFinder rows) {
               page.stream().filter(EarlierWriteTasks::isEarlierWriteTask).forEach(below::add);
               return completedFuture(true);
             })
-        .thenCombine(
-            findAtOrAbove(ReconcilerKeys.getListingPrefix(prefix)),
-            (unused, above) -> Stream.concat(above.stream(), below.stream()).toList());
+        .thenApply(unused -> below);
   }
 
   /** Returns whether an import has followed a rename to {@code prefix} or to an ancestor. */
@@ -72,7 +83,7 @@ public record EarlierWriteTasks(RowFinder rows) {
     if (prefix.isEmpty()) {
       return completedFuture(List.of());
     }
-    return rows.runQueries(
+    return rows.runSmallQueries(
             ReconcilerKeys.GLOBAL_PARTITION,
             ReconcilerKeys.getDirectoryPrefixes(prefix).stream()
                 .map(ancestor -> ReconcilerKeys.newImportKey(Table.IMPORT, ancestor))
