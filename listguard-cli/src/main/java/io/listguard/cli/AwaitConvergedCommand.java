@@ -40,7 +40,7 @@ final class AwaitConvergedCommand extends BacklogCommand {
     }
   }
 
-  /** No work is queued for an object that a producer wrote where no listing shows it. */
+  /** No work is queued for an object that a direct writer wrote where no listing shows it. */
   @Override
   Backlog completeBacklog(ListGuardClient client, Backlog backlog, Duration remainingTime)
       throws IOException {

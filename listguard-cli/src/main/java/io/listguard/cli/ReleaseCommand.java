@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "release",
     description = {
-      "Let producers write directly under PATH again, after `adopt`.",
+      "Let programs write directly under PATH again, after `adopt`.",
       "Directories that were used meanwhile stay authoritative, so direct writes there show only after `import`."
     },
     footer = "%nExample:%n  listguard release /warehouse/landing")

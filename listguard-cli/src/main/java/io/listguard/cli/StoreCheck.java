@@ -297,7 +297,7 @@ final class StoreCheck implements AutoCloseable {
         findRefusal(store.readTags(key)).isEmpty() && findRefusal(store.readGrants(key)).isEmpty(),
         "Tags and ACLs are readable, or the store has none.",
         Verdict.WARNING,
-        "Tags or ACLs are not readable, so renamed objects of other producers stay at their keys.");
+        "Tags or ACLs are not readable, so renamed objects of direct writers stay at their keys.");
   }
 
   private Outcome probeVersioning() {

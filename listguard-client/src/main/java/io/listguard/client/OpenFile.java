@@ -106,8 +106,8 @@ public final class OpenFile {
   }
 
   /**
-   * A producer may have written the same bytes, with other attributes, at a renamed file's old key.
-   * Only the index knows whether a file at its own key was renamed away and back.
+   * A direct writer may have written the same bytes, with other attributes, at a renamed file's old
+   * key. Only the index knows whether a file at its own key was renamed away and back.
    */
   private CompletableFuture<Void> preferFallback(FileEntry file) {
     return isStaged(file)
@@ -312,8 +312,8 @@ public final class OpenFile {
 
   /**
    * Adopts the location in {@code entry}, and waits for the store if that is the one that failed. A
-   * producer may have reused the old key of a renamed file, which then has a fallback copy, also if
-   * it was renamed back.
+   * direct writer may have reused the old key of a renamed file, which then has a fallback copy,
+   * also if it was renamed back.
    */
   private CompletableFuture<Void> relocate(Entry entry, FileEntry tried, int attempt) {
     FileEntry current = entry.getFile();

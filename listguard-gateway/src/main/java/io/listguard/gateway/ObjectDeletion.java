@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * succeeds only if it leaves no empty parent that it may delete. A parent is deleted only if the
  * index has recently removed the path from it, perhaps for an earlier attempt of the request that
  * stopped between two levels. Any other parent may be a directory marker, or have been created
- * again. A parent also stays if an S3 client or another producer wrote its marker.
+ * again. A parent also stays if an S3 client or a direct writer wrote its marker.
  */
 final class ObjectDeletion {
   private static final int MAX_CONCURRENT_WEIGHT = 512;

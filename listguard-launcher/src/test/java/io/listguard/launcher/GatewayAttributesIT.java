@@ -51,7 +51,7 @@ class GatewayAttributesIT {
   private static S3Client s3;
   private static String bucket;
 
-  /** A producer's KMS object is copied only with {@code reconciler.assume-no-kms-context}. */
+  /** A direct writer's KMS object is copied only with {@code reconciler.assume-no-kms-context}. */
   @Parameter boolean producerUsesKms;
 
   @BeforeParameterizedClassInvocation

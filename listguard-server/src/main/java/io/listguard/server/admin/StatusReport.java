@@ -221,7 +221,7 @@ public record StatusReport(String summary, List<Section> sections) {
     return new Section(
         "Shared directories",
         List.of(
-            "Waits for direct writers", "Total time", "If no producer writes there directly, run"),
+            "Waits for direct writers", "Total time", "If no program writes there directly, run"),
         waitsByPath.values().stream()
             .sorted(Comparator.comparingLong(CallerWaits::getTotalMillis).reversed())
             .limit(MAX_WAIT_ROW_COUNT)

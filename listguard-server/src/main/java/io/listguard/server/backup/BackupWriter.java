@@ -49,8 +49,8 @@ import org.jspecify.annotations.Nullable;
  * may move its object anywhere. A merged directory that has left its backing prefix has no entries
  * for such files yet, so its last pages have what its hold adopts.
  *
- * <p>A new directory may still hide a producer's earlier writes. The last pages name the objects
- * that its import has added.
+ * <p>A new directory may still hide earlier direct writes. The last pages name the objects that its
+ * import has added.
  *
  * <p>Retained tombstones have no history, so they are also read before the timestamp is taken.
  */

@@ -216,7 +216,7 @@ final class BucketContents {
 
   /**
    * Near the backup's date, it depends on the writer. A reconciler's object is earlier exactly if
-   * the backup saw its claim. Another producer's is earlier if a client may have deleted it before.
+   * the backup saw its claim. A direct writer's is earlier if a client may have deleted it before.
    */
   boolean isWrittenAfterBackup(ObjectSummary object) throws IOException {
     long second = object.lastModified().getEpochSecond();
@@ -252,7 +252,7 @@ final class BucketContents {
     return findHead(object).filter(BackupSupport::isWrittenByListGuard).isPresent();
   }
 
-  /** Returns nothing if another producer has deleted the object since it was listed. */
+  /** Returns nothing if a direct writer has deleted the object since it was listed. */
   Optional<ObjectHead> findHead(ObjectSummary object) throws IOException {
     return findHead(connection, object.key());
   }
@@ -510,7 +510,7 @@ final class BucketContents {
     return wasWrittenByCluster(head) || wasOwned(head.summary());
   }
 
-  /** Another producer's copy of a file has its stamp, but no ownership row in a later backup. */
+  /** A direct writer's copy of a file has its stamp, but no ownership row in a later backup. */
   boolean wasWrittenByCluster(ObjectHead head) throws IOException {
     String key = head.summary().key();
     return BackupSupport.isWrittenByListGuard(head)
@@ -522,7 +522,7 @@ final class BucketContents {
             || isWrittenAfterBackup(head.summary()));
   }
 
-  /** Returns whether the old cluster would have deleted another producer's {@code object}. */
+  /** Returns whether the old cluster would have deleted a direct writer's {@code object}. */
   boolean wasOwned(ObjectSummary object) throws IOException {
     return (ownedKeys.contains(object.key()) || isSourceKey(object.key()))
         && object.lastModified().getEpochSecond()

@@ -17,7 +17,7 @@ public record Difference(Kind kind, String path, String objectKey) {
     REMOVED,
     /** ListGuard wrote the object, no restored file refers to it, and it is now in lost+found. */
     ORPHANED,
-    /** The backup hides another producer's object, which stays hidden at its key. */
+    /** The backup hides a direct writer's object, which stays hidden at its key. */
     HIDDEN,
     /**
      * The backup does not account for a removal's retained objects, so its path is in lost+found.

@@ -84,7 +84,7 @@ final class DirectoryRestore {
   private boolean hasAdoptedMarker;
 
   /**
-   * Whether a file has the name of this directory or of an ancestor, and hides other producers'
+   * Whether a file has the name of this directory or of an ancestor, and hides direct writers'
    * objects.
    */
   private boolean shadowed;

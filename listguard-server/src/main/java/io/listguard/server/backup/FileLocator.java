@@ -32,8 +32,8 @@ record FileLocator(BucketContents bucket) {
   }
 
   /**
-   * Returns the entry for a file that was renamed back to the key of {@code object}, which a
-   * producer wrote meanwhile. Without a fallback copy, the file has no other bytes.
+   * Returns the entry for a file that was renamed back to the key of {@code object}, which a direct
+   * writer wrote meanwhile. Without a fallback copy, the file has no other bytes.
    */
   Entry locateReturned(Entry file, ObjectSummary object) throws IOException {
     bucket.addOwnedSecond(object.key(), StoreView.getObjectSecond(file));
@@ -68,7 +68,7 @@ record FileLocator(BucketContents bucket) {
     if (copy.isPresent() && isCopyOf(file, copy.get(), source == null && !later)) {
       return switchToObject(file, object);
     }
-    // Another producer's object only blocks the copy, as it did in the old cluster.
+    // A direct writer's object only blocks the copy, as it did in the old cluster.
     return later && (copy.isPresent() || source == null) ? toFile(object) : source;
   }
 

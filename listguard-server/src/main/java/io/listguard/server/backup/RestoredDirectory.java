@@ -134,7 +134,7 @@ final class RestoredDirectory {
     }
   }
 
-  /** Records another producer's marker, as the reconciler does when it releases one's object. */
+  /** Records a direct writer's marker, as the reconciler does when it releases one's object. */
   synchronized void markExplicit() throws IOException {
     if (markerState == MarkerState.UNMARKED) {
       sendEntry(MarkerState.MARKED);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a file that {@link EarlierWriteImporter} has added, at the first scan at which the store
- * shows that its producer had deleted it.
+ * shows that its direct writer had deleted it.
  *
  * <p>Invariant: the object is over a lag bound old, so its absence from LIST and HEAD is a delete.
  * A file that a client has changed or renamed is not watched.

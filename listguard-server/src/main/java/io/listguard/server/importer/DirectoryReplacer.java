@@ -41,11 +41,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * Lets an import replace a directory by the file that a producer has put in its place.
+ * Lets an import replace a directory by the file that a direct writer has put in its place.
  *
- * <p>Invariant: the directory is removed only if two listings a lag bound apart show no producer's
- * object under it, and if its whole subtree came from the store and is unchanged at the commit. It
- * is removed as an emptied parent, which deletes no producer's object.
+ * <p>Invariant: the directory is removed only if two listings a lag bound apart show no direct
+ * writer's object under it, and if its whole subtree came from the store and is unchanged at the
+ * commit. It is removed as an emptied parent, which deletes no direct writer's object.
  */
 record DirectoryReplacer(ImportScanner scanner, DirectoryViewReader views) {
   /** Bounds the conditions of the commit. A larger tree stays, and the file is named as hidden. */

@@ -23,7 +23,7 @@ import io.listguard.server.bucket.proto.DirectoryTask;
 import io.listguard.server.bucket.proto.ImportTask;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.DirectoryView;
@@ -61,8 +61,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Adds the files that a producer wrote under a path before a client put a directory there, which
- * the store did not list yet.
+ * Adds the files that a direct writer wrote under a path before a client put a directory there,
+ * which the store did not list yet.
  *
  * <p>Invariant: no object is added that a delete or rename has covered. Such an object has a slot,
  * an ownership row or a retained tombstone, or a pending prefix lock or purge is about to give it
@@ -158,7 +158,7 @@ final class EarlierWriteImporter {
         && second <= lastSecond
         && !key.endsWith("/")
         && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX)
-        && KeySightings.isPath(key)
+        && ListedKeyBuffer.isPath(key)
         && StoreProbe.isWithinKeyLimit(toCurrentKey(key))
         && getKeyHistory(key).stream()
             .flatMap(
@@ -454,7 +454,7 @@ final class EarlierWriteImporter {
           .adopt(transaction, directoryId, files, since)
           .thenCompose(
               unused -> {
-                // The LIST need not show that the producer has deleted or replaced an object.
+                // The LIST need not show that the direct writer has deleted or replaced an object.
                 files.forEach(
                     (name, file) -> {
                       var slot = new SlotKey(directoryId, name);

@@ -7,7 +7,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.proto.FirstUseScope;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.index.common.Periodic;
 import io.listguard.server.namespace.DirectoryMode;
 import io.listguard.server.namespace.ModeTable;
@@ -61,7 +61,7 @@ public final class FirstUseImporter {
   public void recordUse(String prefix, ModeTable modes, boolean byMutation) {
     if (modes.isEmpty()
         || pendingCount.get() >= MAX_PENDING_REQUESTS
-        || !(prefix.isEmpty() || KeySightings.isPath(prefix))) {
+        || !(prefix.isEmpty() || ListedKeyBuffer.isPath(prefix))) {
       return;
     }
     NamespacePath path = NamespacePath.parse("/" + prefix);

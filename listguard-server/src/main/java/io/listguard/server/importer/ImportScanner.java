@@ -19,7 +19,7 @@ import io.listguard.server.bucket.proto.RetainedTombstone;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.HiddenObjectRegistry;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
@@ -89,7 +89,7 @@ public record ImportScanner(
    * complete.
    *
    * @param merged false for a repeated import of an authoritative directory
-   * @param cutoff objects that the store dates after this second are another producer's, and are
+   * @param cutoff objects that the store dates after this second are a direct writer's, and are
    *     skipped
    */
   CompletableFuture<Optional<StoredRow>> continueScan(
@@ -321,7 +321,7 @@ public record ImportScanner(
     /** Names what the import cannot add, and what it has added to an authoritative directory. */
     private CompletableFuture<Void> reportHiddenKeys(
         Map<String, Entry> children, ListPage listing) {
-      Set<String> suspects = new LinkedHashSet<>(KeySightings.findSuspects(listing));
+      Set<String> suspects = new LinkedHashSet<>(ListedKeyBuffer.findHiddenKeyCandidates(listing));
       listing.objects().stream()
           .map(ObjectSummary::key)
           .filter(
@@ -343,7 +343,7 @@ public record ImportScanner(
                           prefix + child.getKey() + (child.getValue().hasDirectory() ? "/" : ""));
       return CompletableFuture.allOf(
           hiddenObjects.recordSuspects(suspects),
-          hiddenObjects.recordSightings(),
+          hiddenObjects.recordListedKeys(),
           hiddenObjects.recordImported(addedKeys));
     }
 

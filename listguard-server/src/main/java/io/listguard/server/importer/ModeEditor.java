@@ -37,7 +37,7 @@ public record ModeEditor(
         .thenApply(
             table -> {
               StoreTime now = clock.estimateTime();
-              // After a release, no earlier call may cover a producer's next write.
+              // After a release, no earlier call may cover a later direct write.
               long second =
                   request.getExclusive() ? table.getStartSecond(path) : now.latestSecond();
               return now.getSecondsUntilAfter(second + StoreRecords.MAX_ESTIMATE_SKEW_SECONDS);

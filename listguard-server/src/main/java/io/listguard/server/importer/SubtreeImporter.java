@@ -325,7 +325,7 @@ public final class SubtreeImporter {
                       conflict -> commitUnwritten(subtrees, since)));
       return findLegacyMarkers(candidates)
           .thenCompose(unused -> FlatRuns.scanAll(candidates, runner))
-          .thenCompose(unused -> scanner.hiddenObjects().recordSightings())
+          .thenCompose(unused -> scanner.hiddenObjects().recordListedKeys())
           .thenApply(unused -> keyCountsById);
     }
 

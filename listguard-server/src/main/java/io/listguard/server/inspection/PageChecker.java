@@ -448,8 +448,8 @@ public record PageChecker(
               .build();
       result.addFindings(finding);
       if (kind == Finding.Kind.UNINDEXED_OBJECT || kind == Finding.Kind.SHADOWED_OBJECT) {
-        probe.sightings().addSuspect(getNaturalKey(named));
-        probe.sightings().addSuspect(getNaturalKey(named) + "/");
+        probe.listedKeyBuffer().addHiddenKeyCandidate(getNaturalKey(named));
+        probe.listedKeyBuffer().addHiddenKeyCandidate(getNaturalKey(named) + "/");
       }
       if (repair != null && findingsToRepair.contains(finding)) {
         repairs.add(

@@ -15,7 +15,7 @@ import io.listguard.protocol.wire.CheckResult;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.HiddenObject;
 import io.listguard.server.bucket.read.HiddenObjectFinder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.ReconcilerKeys;
@@ -90,7 +90,9 @@ record StoreKeyCheck(
               return addFindings(
                   findFilteredKeys(page)
                       .thenApply(
-                          filtered -> Iterables.concat(filtered, KeySightings.findSuspects(page))));
+                          filtered ->
+                              Iterables.concat(
+                                  filtered, ListedKeyBuffer.findHiddenKeyCandidates(page))));
             });
   }
 
@@ -104,7 +106,9 @@ record StoreKeyCheck(
    */
   CompletableFuture<Void> checkUnshownKeys(ListPage page, boolean merged) {
     List<String> invalidKeys =
-        KeySightings.findSuspects(page).stream().filter(key -> !KeySightings.isPath(key)).toList();
+        ListedKeyBuffer.findHiddenKeyCandidates(page).stream()
+            .filter(key -> !ListedKeyBuffer.isPath(key))
+            .toList();
     return addFindings(
         (merged ? findFilteredKeys(page) : completedFuture(Set.<String>of()))
             .thenApply(filtered -> Iterables.concat(filtered, invalidKeys)));
@@ -135,7 +139,7 @@ record StoreKeyCheck(
                               ReconcilerKeys.getKeyForms(finding.getPath().substring(1)).stream())
                       .collect(Collectors.toSet());
               for (HiddenObject object : hidden) {
-                probe.sightings().addSuspect(object.getKey());
+                probe.listedKeyBuffer().addHiddenKeyCandidate(object.getKey());
                 if (!reportedKeys.contains(object.getKey())) {
                   result
                       .addFindingsBuilder()

@@ -83,7 +83,7 @@ public interface NamespaceListener extends StoreRecords {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Returns whether a producer's marker has left a directory after {@code timestamp}. */
+  /** Returns whether a direct writer's marker has left a directory after {@code timestamp}. */
   default CompletableFuture<Boolean> hasRemovedMarker(long directoryId, long timestamp) {
     return CompletableFuture.completedFuture(false);
   }
@@ -102,7 +102,7 @@ public interface NamespaceListener extends StoreRecords {
 
   /**
    * As {@link #finishDeletes}, for {@code renames}. Returns the latest store date that they cover
-   * at a key that a producer may write, or 0.
+   * at a key that a direct writer may write, or 0.
    */
   default CompletableFuture<Long> finishRenames(List<Rename> renames, Duration timeout) {
     return CompletableFuture.completedFuture(0L);

@@ -49,7 +49,7 @@ public final class BackupSupport {
     this.modeEditor = modeEditor;
   }
 
-  /** Returns whether a client or a reconciler wrote the object, and not another producer. */
+  /** Returns whether a client or a reconciler wrote the object, and not a direct writer. */
   public static boolean isWrittenByListGuard(ObjectHead head) {
     return StagingKeys.isStagingKey(head.summary().key())
         || head.metadata().userMetadata().containsKey(ObjectWriter.STAMP_NAME);

@@ -15,7 +15,7 @@ import io.listguard.server.bucket.ReconcilerConfig;
 import io.listguard.server.bucket.marker.MarkerFinder;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
@@ -81,7 +81,7 @@ public final class ReconcilerListener implements NamespaceListener {
       ReconcilerConfig config,
       MeterRegistry metrics) {
     var rowKeys = new ReconcilerKeys(index.getPartitionCount());
-    var sightings = new KeySightings();
+    var listedKeyBuffer = new ListedKeyBuffer();
     recorder = new WorkRecorder(scheduler, index, rowKeys, config);
     leases = new LeaseService(scheduler, index, config);
     rows = new RowFinder(scheduler, index, rowKeys);
@@ -90,12 +90,12 @@ public final class ReconcilerListener implements NamespaceListener {
             scheduler,
             store,
             new ConcurrencyLimiter(scheduler, config.getInitialStoreRequests()),
-            sightings);
+            listedKeyBuffer);
     clock = new StoreClock(scheduler, store, config);
     monitor = new ReconcilerMonitor(scheduler, metrics);
     retained = new RetainedTombstones(index, rows);
     modes = new ModeCache(index);
-    filter = new StoreFilter(scheduler, store, retained, monitor, sightings, modes);
+    filter = new StoreFilter(scheduler, store, retained, monitor, listedKeyBuffer, modes);
     waits = new WaitRecorder(scheduler);
   }
 
@@ -154,7 +154,8 @@ public final class ReconcilerListener implements NamespaceListener {
   @Override
   public CompletableFuture<ListPage> filterPage(
       ListPage page, long cutoffSecond, long since, long snapshotTimestamp) {
-    KeySightings.findSuspects(page).forEach(probe.sightings()::addSuspect);
+    ListedKeyBuffer.findHiddenKeyCandidates(page)
+        .forEach(probe.listedKeyBuffer()::addHiddenKeyCandidate);
     return filter.withSnapshot(snapshotTimestamp).withModes().filterPage(page, cutoffSecond, since);
   }
 

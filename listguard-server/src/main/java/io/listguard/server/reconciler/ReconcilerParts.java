@@ -83,7 +83,7 @@ final class ReconcilerParts {
             index,
             rowFinder,
             new HiddenObjectFinder(namespace, rowFinder, probe),
-            probe.sightings(),
+            probe.listedKeyBuffer(),
             monitor);
     directChanges =
         new DirectChanges(config, index, rowKeys, recorder, probe, clock, monitor, filter);

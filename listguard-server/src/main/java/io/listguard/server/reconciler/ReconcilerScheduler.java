@@ -116,7 +116,7 @@ record ReconcilerScheduler(
   private void startStoreChecks(Duration shortInterval, RetainedTombstoneSweeper sweeper) {
     runPeriodically(
         config.lagBound().plus(CLOCK_PHASE_STEP), () -> clock.readTime().thenRun(() -> {}));
-    runPeriodically(shortInterval, hiddenObjects::recordSightings);
+    runPeriodically(shortInterval, hiddenObjects::recordListedKeys);
     runPeriodically(
         Comparators.max(shortInterval, config.lagBound().dividedBy(2)),
         () -> {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Another producer's directory marker is listed until a client deletes it, and no longer. */
+/** A direct writer's directory marker is listed until a client deletes it, and no longer. */
 class AdoptedMarkerTest {
   private final ReconcilerFixture fixture = new ReconcilerFixture(1, 200, Map.of(), bucket -> {});
 

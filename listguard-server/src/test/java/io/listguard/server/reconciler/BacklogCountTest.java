@@ -88,7 +88,8 @@ class BacklogCountTest {
     assertThat(fixture.awaitIdle("/")).hasSize(2);
     assertThat(listStagingKeys()).hasSize(2);
 
-    // Without the producer's object, the file is copied to its key and its staging key is released.
+    // Without the direct writer's object, the file is copied to its key and its staging key is
+    // released.
     fixture.bucket.deleteObject("d/unblocked");
     assertThat(
             fixture.world.runUntil(

@@ -73,7 +73,9 @@ class CopyAttributesTest {
         bucket -> {});
   }
 
-  /** Returns a producer's attributes. Only those without a KMS key run with default settings. */
+  /**
+   * Returns a direct writer's attributes. Only those without a KMS key run with default settings.
+   */
   private ObjectMetadata startProducerCluster(long seed, boolean usesKms) {
     fixture = usesKms ? createProducerFixture(seed) : createFixture(seed);
     return usesKms

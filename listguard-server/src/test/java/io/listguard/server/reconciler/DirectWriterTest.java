@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a producer that bypasses ListGuard can rely on. */
+/** What a direct writer that bypasses ListGuard can rely on. */
 class DirectWriterTest {
   private static final Duration LAG = ReconcilerFixture.LAG;
 

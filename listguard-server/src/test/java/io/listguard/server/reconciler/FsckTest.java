@@ -152,7 +152,7 @@ class FsckTest {
     assertThat(runFsck(false)).containsExactly("UNINDEXED_OBJECT /d/x/");
   }
 
-  /** With {@code blocked}, another producer's object sends the copy to a staging key. */
+  /** With {@code blocked}, a direct writer's object sends the copy to a staging key. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repairKeepsARenamedFileWhoseCopyExists(boolean blocked) {

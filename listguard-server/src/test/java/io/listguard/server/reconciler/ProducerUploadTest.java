@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A producer's multipart upload starts before a recursive delete and completes after it. */
+/** A direct writer's multipart upload starts before a recursive delete and completes after it. */
 class ProducerUploadTest {
   private final ReconcilerFixture fixture =
       new ReconcilerFixture(1, 200, Map.of(), store -> store.putObject("d/f", "old"));

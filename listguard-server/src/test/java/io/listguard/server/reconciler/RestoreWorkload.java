@@ -158,7 +158,7 @@ final class RestoreWorkload {
     }
   }
 
-  /** Lets a producer write a directory at a name whose earlier removal has been pruned. */
+  /** Lets a direct writer write a directory at a name whose earlier removal has been pruned. */
   String reuseName() {
     String name = "reused" + nodeCount++;
     for (int generation = 0; generation < 2; generation++) {

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A producer writes an identical object 1 s after the DELETE that follows the delete grace. */
+/**
+ * A direct writer writes an identical object 1 s after the DELETE that follows the delete grace.
+ */
 class RewriteAfterDeleteTest {
   @Test
   void identicalObjectSurvivesAndIsListed() {

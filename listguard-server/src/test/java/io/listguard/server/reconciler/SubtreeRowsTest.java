@@ -9,7 +9,7 @@ import io.listguard.common.ConcurrencyLimiter;
 import io.listguard.objectstore.ObjectSummary;
 import io.listguard.server.bucket.proto.Claim;
 import io.listguard.server.bucket.proto.ReleasedVersions;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.read.SubtreeProbe;
 import io.listguard.server.bucket.rows.ClaimRows;
@@ -83,7 +83,7 @@ class SubtreeRowsTest {
                 fixture.world,
                 fixture.bucket.connect(fixture.world),
                 new ConcurrencyLimiter(fixture.world, 4),
-                new KeySightings()));
+                new ListedKeyBuffer()));
 
     Map<String, ObjectSummary> found =
         fixture.world.await(

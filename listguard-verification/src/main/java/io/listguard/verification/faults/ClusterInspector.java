@@ -260,7 +260,7 @@ public final class ClusterInspector implements AutoCloseable {
     return problemCount == backlog.getProblemCount();
   }
 
-  /** ListGuard may leave the marker that another producer wrote for a non-empty directory. */
+  /** ListGuard may leave the marker that a direct writer wrote for a non-empty directory. */
   private Optional<Violation> checkBucket(String directory, List<String> excludedPaths)
       throws ListGuardException {
     String prefix = NamespacePath.parse(directory).toPrefix();

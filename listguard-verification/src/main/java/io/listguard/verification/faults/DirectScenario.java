@@ -13,7 +13,7 @@ import java.time.Duration;
 
 /** The sequences of direct writes and calls that a {@link DirectTree} receives. */
 enum DirectScenario {
-  /** A client empties and removes a directory in which a producer has just started a tree. */
+  /** A client empties and removes a directory in which a direct writer has just started a tree. */
   SIBLING_TREE {
     @Override
     void runSteps(DirectTree tree) {
@@ -148,7 +148,7 @@ enum DirectScenario {
     }
   },
 
-  /** A producer writes into a directory that ListGuard created. */
+  /** A direct writer writes into a directory that ListGuard created. */
   AUTHORITATIVE_DIRECTORY {
     @Override
     void runSteps(DirectTree tree) {
@@ -173,7 +173,7 @@ enum DirectScenario {
     }
   },
 
-  /** A producer writes just before an adoption, and goes on after it. */
+  /** A direct writer writes just before an adoption, and goes on after it. */
   ADOPTED_DIRECTORY {
     @Override
     void runSteps(DirectTree tree) {
@@ -200,7 +200,7 @@ enum DirectScenario {
     }
   },
 
-  /** A producer returns to a part of an adopted tree that no call has used. */
+  /** A direct writer returns to a part of an adopted tree that no call has used. */
   RELEASED_DIRECTORY {
     @Override
     void runSteps(DirectTree tree) {

@@ -28,7 +28,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Producers that write to the bucket directly while clients change the same directories. Every tree
+ * Programs that write to the bucket directly while clients change the same directories. Every tree
  * stays until the end of the run, when it is compared with its model.
  */
 final class DirectWriters {

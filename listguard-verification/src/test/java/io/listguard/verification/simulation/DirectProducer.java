@@ -134,7 +134,9 @@ final class DirectProducer {
                     "The foreign object " + key + " was overwritten or deleted"));
   }
 
-  /** Lists the bucket without this producer's markers of non-empty directories, which may stay. */
+  /**
+   * Lists the bucket without this direct writer's markers of non-empty directories, which may stay.
+   */
   List<ObjectSummary> listCheckedObjects() {
     return bucket.getControl().listTruth("").stream()
         .filter(

@@ -441,7 +441,7 @@ class FallbackCopyTest {
         .containsEntry("staging/day/part", overwritten ? "second job" : "first");
   }
 
-  /** The producer's write has the file's key, and G9 forbids its removal. */
+  /** The direct writer's write has the file's key, and G9 forbids its removal. */
   @Test
   @KnownIssue(id = "blocked-copy", failure = "the staging objects")
   void returnedFileLeavesItsStagingKeyAfterAWriteInBetween() {

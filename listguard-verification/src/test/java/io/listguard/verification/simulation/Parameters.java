@@ -49,7 +49,7 @@ record Parameters(
   enum Profile {
     /** The store keeps its bounds, and directories start merged. */
     MERGED,
-    /** After an import, another producer writes objects, which must stay hidden and intact. */
+    /** After an import, a direct writer writes objects, which must stay hidden and intact. */
     FOREIGN_OBJECTS,
     /**
      * After an import, the store lags for up to five times its bound. G3 and G8 are not checked.

@@ -12,7 +12,7 @@ import io.listguard.verification.simulation.MessageGates.Gate;
 import io.listguard.verification.simulation.MessageGates.Message;
 import java.time.Duration;
 
-/** The races with another producer, which changes the bucket directly. */
+/** The races with a direct writer, which changes the bucket directly. */
 final class ProducerRaces {
   private static final int LISTING_COUNT = 40;
 
@@ -29,7 +29,7 @@ final class ProducerRaces {
     key = path.substring(1);
   }
 
-  /** Another producer replaces a file's object just before the file is deleted. */
+  /** A direct writer replaces a file's object just before the file is deleted. */
   void overwriteOwnedObject() {
     driver.addStoreFiles(path);
     driver.importRoot();

@@ -126,7 +126,7 @@ final class StoreRaces {
     List.of(beforeRename, betweenRenames, afterRename, lookups).forEach(Gate::releaseMessages);
   }
 
-  /** A client or another producer writes under a held prefix before the hold's scan. */
+  /** A client or a direct writer writes under a held prefix before the hold's scan. */
   void delayHoldScan() {
     driver.addStoreFiles(path + "/a");
     boolean renamed = driver.takeVariantBit();

@@ -91,7 +91,7 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
 
   /**
    * Returns whether a release or a claim that will end has a marker key of {@code prefix}. Until
-   * then {@link #findUnowned} skips that key, which may have another producer's marker.
+   * then {@link #findUnowned} skips that key, which may have a direct writer's marker.
    *
    * @param displaced whether the directory has left {@code prefix}, which also ends a write claim
    *     that has a problem
@@ -116,8 +116,7 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
   }
 
   /**
-   * Returns the objects that another producer wrote over {@code markers} up to {@code
-   * cutoffSecond}.
+   * Returns the objects that a direct writer wrote over {@code markers} up to {@code cutoffSecond}.
    */
   public CompletableFuture<List<ObjectSummary>> findReplacements(
       List<StoredRow> markers, long cutoffSecond) {
@@ -144,7 +143,7 @@ public record MarkerFinder(RowFinder rows, StoreProbe probe, StoreFilter filter)
   }
 
   /**
-   * Returns the markers of {@code prefix} that another producer wrote up to {@code cutoffSecond}.
+   * Returns the markers of {@code prefix} that a direct writer wrote up to {@code cutoffSecond}.
    */
   public CompletableFuture<List<ObjectSummary>> findUnowned(String prefix, long cutoffSecond) {
     List<String> keys = MarkerRows.getMarkerKeys(prefix);

@@ -36,7 +36,9 @@ public final class MarkerRows {
     ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
   }
 
-  /** The row has no history, so that of a producer's marker leaves a record for paged listings. */
+  /**
+   * The row has no history, so that of a direct writer's marker leaves a record for paged listings.
+   */
   public static void deleteRow(Transaction transaction, WorkRecorder recorder, StoredRow marker) {
     marker.delete(transaction);
     if (marker.parse(Marker.parser()).getAdopted()) {

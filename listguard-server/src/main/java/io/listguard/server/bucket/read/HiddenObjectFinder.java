@@ -46,7 +46,7 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
     return Futures.mapAll(
             keys,
             key ->
-                !key.endsWith("/") || KeySightings.isPath(key)
+                !key.endsWith("/") || ListedKeyBuffer.isPath(key)
                     ? completedFuture(List.of(key))
                     : probe
                         .listPage(
@@ -87,7 +87,7 @@ public record HiddenObjectFinder(NamespaceService namespace, RowFinder rows, Sto
 
     CompletableFuture<List<HiddenObject>> findHidden(Collection<String> keys) {
       Map<Boolean, List<String>> byValidity =
-          keys.stream().collect(Collectors.partitioningBy(KeySightings::isPath));
+          keys.stream().collect(Collectors.partitioningBy(ListedKeyBuffer::isPath));
       List<String> validKeys = requireNonNull(byValidity.get(true));
       return (validKeys.isEmpty()
               ? CompletableFuture.<Void>completedFuture(null)

@@ -28,7 +28,7 @@ public record HiddenObjectRegistry(
     Index index,
     RowFinder rows,
     HiddenObjectFinder finder,
-    KeySightings sightings,
+    ListedKeyBuffer listedKeyBuffer,
     ReconcilerMonitor monitor) {
   private static final int MAX_REPORTED_COUNT = 1000;
 
@@ -36,14 +36,16 @@ public record HiddenObjectRegistry(
   private static final int MAX_RECHECKED_COUNT = 10_000;
 
   /** Records the hidden ones among the keys that this node has seen since the last call. */
-  public CompletableFuture<Void> recordSightings() {
-    Map<String, Long> siblings = sightings.siblings.drainObjects();
+  public CompletableFuture<Void> recordListedKeys() {
+    Map<String, Long> siblings = listedKeyBuffer.siblings.drainObjects();
     return rows.findOwned(siblings.keySet())
         .thenCompose(
             owned -> {
-              sightings.siblings.markOwned(owned.keySet().stream().map(siblings::get).toList());
-              Sets.difference(siblings.keySet(), owned.keySet()).forEach(sightings::addSibling);
-              Map<String, Boolean> keys = sightings.drainKeys();
+              listedKeyBuffer.siblings.markOwned(
+                  owned.keySet().stream().map(siblings::get).toList());
+              Sets.difference(siblings.keySet(), owned.keySet())
+                  .forEach(listedKeyBuffer::addSibling);
+              Map<String, Boolean> keys = listedKeyBuffer.drainKeys();
               return recordHidden(keys.keySet(), key -> keys.getOrDefault(key, false));
             });
   }

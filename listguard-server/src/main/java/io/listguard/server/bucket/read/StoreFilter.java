@@ -93,7 +93,7 @@ public final class StoreFilter {
   private final Index index;
   private final RetainedTombstones retained;
   private final ReconcilerMonitor monitor;
-  private final KeySightings sightings;
+  private final ListedKeyBuffer listedKeyBuffer;
   private final ConcurrencyLimiter probeLimiter;
 
   /**
@@ -112,14 +112,14 @@ public final class StoreFilter {
       ObjectStore store,
       RetainedTombstones retained,
       ReconcilerMonitor monitor,
-      KeySightings sightings,
+      ListedKeyBuffer listedKeyBuffer,
       ModeCache modes) {
     this.store = store;
     this.modes = modes;
     this.index = retained.index();
     this.retained = retained;
     this.monitor = monitor;
-    this.sightings = sightings;
+    this.listedKeyBuffer = listedKeyBuffer;
     probeLimiter = new ConcurrencyLimiter(scheduler, MAX_CONCURRENT_PROBES);
     occupiedSubtrees =
         Caffeine.newBuilder().maximumSize(MAX_CACHED_PREFIXES).executor(Runnable::run).build();
@@ -137,7 +137,7 @@ public final class StoreFilter {
     index = origin.index;
     retained = origin.retained;
     monitor = origin.monitor;
-    sightings = origin.sightings;
+    listedKeyBuffer = origin.listedKeyBuffer;
     probeLimiter = origin.probeLimiter;
     occupiedSubtrees = origin.occupiedSubtrees;
     this.snapshotTimestamp = snapshotTimestamp;
@@ -207,7 +207,7 @@ public final class StoreFilter {
         .thenApply(
             owned -> {
               Set<String> hiddenKeys = Sets.difference(lateKeys, owned.keySet());
-              hiddenKeys.forEach(sightings::addSuspect);
+              hiddenKeys.forEach(listedKeyBuffer::addHiddenKeyCandidate);
               return new ListPage(
                   page.objects().stream()
                       .filter(object -> !hiddenKeys.contains(object.key()))
@@ -334,7 +334,7 @@ public final class StoreFilter {
     hider.ifPresent(
         tombstone -> {
           if (!tombstone.getVerified()) {
-            sightings.addSuspect(object.key());
+            listedKeyBuffer.addHiddenKeyCandidate(object.key());
           } else if (tombstone.getCreatedTimestamp() <= since) {
             monitor.reportLagViolation(
                 "the store shows the deleted object '" + object.key() + "' again");

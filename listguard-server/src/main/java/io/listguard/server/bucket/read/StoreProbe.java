@@ -30,7 +30,10 @@ import java.util.function.Function;
 
 /** Checks many keys with few LIST requests, skipping the ranges between them. */
 public record StoreProbe(
-    Scheduler scheduler, ObjectStore store, ConcurrencyLimiter limiter, KeySightings sightings) {
+    Scheduler scheduler,
+    ObjectStore store,
+    ConcurrencyLimiter limiter,
+    ListedKeyBuffer listedKeyBuffer) {
 
   /** After a page with so few targets, the others are listed in concurrent ranges. */
   private static final int MAX_SPARSE_TARGETS_PER_PAGE = 16;
@@ -149,14 +152,14 @@ public record StoreProbe(
       if (targets.contains(object.key())) {
         observation.objects().put(object.key(), object);
       } else {
-        sightings.addSibling(object);
+        listedKeyBuffer.addSibling(object);
       }
     }
     for (String prefix : page.commonPrefixes()) {
       if (targets.contains(prefix)) {
         observation.prefixes().add(prefix);
       } else {
-        sightings.addSibling(prefix);
+        listedKeyBuffer.addSibling(prefix);
       }
     }
   }

@@ -66,7 +66,7 @@ public record SubtreeProbe(StoreProbe probe) {
       if (remaining.remove(object.key())) {
         found.put(object.key(), object);
       } else if (parentPrefixes.contains(ReconcilerKeys.getParentPrefix(object.key()))) {
-        probe.sightings().addSibling(object);
+        probe.listedKeyBuffer().addSibling(object);
       }
     }
     return remaining;

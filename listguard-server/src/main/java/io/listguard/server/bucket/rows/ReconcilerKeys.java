@@ -102,8 +102,9 @@ public record ReconcilerKeys(int partitionCount) {
   }
 
   /**
-   * Locates the row that shows to earlier snapshots that a directory had a producer's marker. It is
-   * the retained tombstone of a reserved key without an object, so that it expires with the others.
+   * Locates the row that shows to earlier snapshots that a directory had a direct writer's marker.
+   * It is the retained tombstone of a reserved key without an object, so that it expires with the
+   * others.
    */
   public RowAddress locateRemovedMarker(long directoryId) {
     return locateRetainedObject(NamespacePath.RESERVED_NAME + "/removed-markers/" + directoryId);

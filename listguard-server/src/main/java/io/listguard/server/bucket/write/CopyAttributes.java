@@ -114,7 +114,7 @@ public record CopyAttributes(
                   file.getHasAllAttributes()
                       && (isClientUpload(file)
                           || metadata.userMetadata().containsKey(ObjectWriter.STAMP_NAME));
-              // No producer writes a staging key, and a streamed upload has no stamp.
+              // No direct writer writes a staging key, and a streamed upload has no stamp.
               if (!described && !isFallback && StagingKeys.isNaturalKey(file.getObjectKey())) {
                 checkKmsContextKnown(metadata);
               }
@@ -141,7 +141,7 @@ public record CopyAttributes(
         && !assumesNoKmsContext) {
       throw new ObjectStoreException(
           Kind.REJECTED,
-          "The source is encrypted with a KMS key, and a copy would lose any encryption context that its producer sent. If no producer sends one, set reconciler.assume-no-kms-context");
+          "The source is encrypted with a KMS key, and a copy would lose any encryption context that its direct writer sent. If no direct writer sends one, set reconciler.assume-no-kms-context");
     }
   }
 

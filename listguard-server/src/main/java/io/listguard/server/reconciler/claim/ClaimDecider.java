@@ -406,7 +406,7 @@ public record ClaimDecider(
       } else if (observed.state() == ObjectState.NONE
           && (claim.getAcknowledged()
               || !claim.getProblem().isEmpty()
-              // A DELETE of an absent key could hit only a producer's next write.
+              // A DELETE of an absent key could hit only a later direct write.
               || claim.getVersions().getAdopted()
               || (claim.getVersions().getBackedDirectoryId() != 0
                   && claim.getAttemptCount() > 0))) {

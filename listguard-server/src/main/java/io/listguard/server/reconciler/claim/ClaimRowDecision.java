@@ -11,7 +11,7 @@ final class ClaimRowDecision {
   final List<ClaimObservation> verifiedWrites = new ArrayList<>();
   final List<SettledClaim> verifiedDeletes = new ArrayList<>();
 
-  /** The claims whose object another producer has replaced. */
+  /** The claims whose object a direct writer has replaced. */
   final List<ClaimObservation> replacedObjects = new ArrayList<>();
 
   final List<ClaimAttempt> attempts = new ArrayList<>();

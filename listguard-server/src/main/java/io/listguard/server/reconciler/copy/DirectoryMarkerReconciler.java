@@ -389,7 +389,7 @@ public final class DirectoryMarkerReconciler {
   }
 
   /**
-   * Another producer's marker serves as well. But a listing that lags past the bound can show one
+   * A direct writer's marker serves as well. But a listing that lags past the bound can show one
    * that was deleted.
    */
   private CompletableFuture<Boolean> acceptForeignMarker(

@@ -28,7 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Copies objects to staging keys, before a producer or an early DELETE can destroy them. */
+/** Copies objects to staging keys, before a direct writer or an early DELETE can destroy them. */
 public record FallbackCopier(
     Scheduler scheduler,
     ReconcilerConfig config,

@@ -19,7 +19,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.Rename;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.rows.DirectoryView;
 import io.listguard.server.bucket.rows.DirectoryViewReader;
 import io.listguard.server.bucket.rows.StagingKeys;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the fallback copies of renamed files before the rename is answered. The copy to the new key
- * comes a lag bound later, and a producer may have reused the old key by then.
+ * comes a lag bound later, and a direct writer may have reused the old key by then.
  *
  * <p>It covers the files and directories that came from the store, and the files in those
  * directories. What remains at the timeout is copied after the reply, and so is everything in an
@@ -66,8 +66,8 @@ public record RenamedSourceCopier(
 
   /** See {@link io.listguard.server.namespace.NamespaceListener#finishRenames}. */
   public CompletableFuture<Long> copySources(List<Rename> renames, Duration timeout) {
-    List<Rename> exposed = selectExposed(renames);
-    if (exposed.isEmpty() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
+    List<Rename> sharedRenames = selectSharedDirectoryRenames(renames);
+    if (sharedRenames.isEmpty() || !ownership.isConfirmed() || !ownership.isRecentlyVerified()) {
       return completedFuture(0L);
     }
     Duration replyTimeout = Comparators.max(Duration.ZERO, timeout);
@@ -88,7 +88,8 @@ public record RenamedSourceCopier(
     Futures.forward(
         Futures.runAll(
                 Multimaps.index(
-                        exposed, rename -> rename.getDestination().getParent().getDirectoryId())
+                        sharedRenames,
+                        rename -> rename.getDestination().getParent().getDirectoryId())
                     .asMap()
                     .entrySet(),
                 siblings ->
@@ -102,17 +103,17 @@ public record RenamedSourceCopier(
   }
 
   /** A batch can rename an entry again from a directory that has no direct writers. */
-  private List<Rename> selectExposed(List<Rename> renames) {
-    List<Rename> exposed = new ArrayList<>();
+  private List<Rename> selectSharedDirectoryRenames(List<Rename> renames) {
+    List<Rename> sharedRenames = new ArrayList<>();
     Set<String> destinations = new HashSet<>();
     for (Rename rename : renames) {
       if (DirectoryIds.isBacked(rename.getSource().getParent().getDirectoryId())
           || destinations.contains(rename.getSource().getPath())) {
-        exposed.add(rename);
+        sharedRenames.add(rename);
         destinations.add(rename.getDestination().getPath());
       }
     }
-    return exposed;
+    return sharedRenames;
   }
 
   /** Finds the objects that one request has renamed. */
@@ -257,7 +258,7 @@ public record RenamedSourceCopier(
               id -> limiter.run(() -> repeatAfterFailure(() -> visitDirectory(id, listedPrefix)))));
     }
 
-    /** The root is merged in every cluster, so there only an object of a producer counts. */
+    /** The root is merged in every cluster, so there only an object of a direct writer counts. */
     private boolean isExposed(Entry file) {
       String key = file.getFile().getObjectKey();
       return StagingKeys.isNaturalKey(key)
@@ -317,7 +318,7 @@ public record RenamedSourceCopier(
   }
 
   private static boolean isFileKey(String key) {
-    return KeySightings.isPath(key)
+    return ListedKeyBuffer.isPath(key)
         && !key.endsWith("/")
         && !key.endsWith(DirectoryMarkers.LEGACY_SUFFIX);
   }

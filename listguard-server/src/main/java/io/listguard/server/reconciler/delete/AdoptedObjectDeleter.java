@@ -344,7 +344,7 @@ public record AdoptedObjectDeleter(
                                     .buildOrThrow()));
   }
 
-  /** The root is merged in every cluster, so there only an object of a producer counts. */
+  /** The root is merged in every cluster, so there only an object of a direct writer counts. */
   private static boolean mayHaveDirectWriter(ReleasedVersions versions) {
     long directoryId = versions.getBackedDirectoryId();
     return versions.getAdopted() || (directoryId != 0 && directoryId != DirectoryIds.ROOT);

@@ -48,7 +48,7 @@ public final class DeletedFileCopier {
             copier.scheduler(),
             copier.probe().store(),
             new ConcurrencyLimiter(copier.scheduler(), copier.config().getInitialStoreRequests()),
-            copier.probe().sightings());
+            copier.probe().listedKeyBuffer());
     batches =
         new Coalescer<>(
             copier.scheduler(), /* undelayedBatchCount= */ 1, MAX_BATCH_DELAY, this::copyBatch);

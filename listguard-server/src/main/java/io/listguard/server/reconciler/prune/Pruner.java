@@ -11,7 +11,7 @@ import io.listguard.server.bucket.queue.PendingSlot;
 import io.listguard.server.bucket.queue.Problems;
 import io.listguard.server.bucket.queue.ReconcilerMonitor;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.read.StoreProbe;
@@ -186,8 +186,8 @@ public record Pruner(
   }
 
   /**
-   * Retains each file's tombstone whose key has another producer's object. The slot can be lost
-   * with its directory's name, and a newer object can give way to a covered one for a lag bound.
+   * Retains each file's tombstone whose key has a direct writer's object. The slot can be lost with
+   * its directory's name, and a newer object can give way to a covered one for a lag bound.
    */
   private CompletableFuture<Void> retainOccupied(
       List<Tombstone> tombstones, StoreProbe.Observation observation) {
@@ -229,7 +229,7 @@ public record Pruner(
             ? filter.hasVisibleObject(
                 prefix,
                 StoreRecords.NO_CUTOFF,
-                object -> !tombstone.hides(object) && KeySightings.isPath(object.key()))
+                object -> !tombstone.hides(object) && ListedKeyBuffer.isPath(object.key()))
             : completedFuture(false))
         .thenCompose(visible -> visible ? completedFuture(false) : probe.hasObject(prefix))
         .thenApply(hidden -> hidden ? Optional.of(prefix) : Optional.empty());

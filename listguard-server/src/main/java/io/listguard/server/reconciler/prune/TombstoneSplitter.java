@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.listguard.protocol.DirectoryMarkers;
 import io.listguard.protocol.wire.Entry;
 import io.listguard.server.bucket.queue.WorkRecorder;
-import io.listguard.server.bucket.read.KeySightings;
+import io.listguard.server.bucket.read.ListedKeyBuffer;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.read.StoreFilter;
 import io.listguard.server.bucket.rows.ChangeBatch;
@@ -72,7 +72,7 @@ record TombstoneSplitter(
                             object ->
                                 object.lastModified().getEpochSecond()
                                         > Removals.getSubtreeSecond(removal)
-                                    && KeySightings.isPath(object.key())
+                                    && ListedKeyBuffer.isPath(object.key())
                                     && !ownedKeys.contains(object.key()))
                         .thenCompose(
                             written ->

@@ -15,19 +15,20 @@ import java.util.Set;
  * The keys that this node's LIST requests have shown and that may be hidden. Thread-safe and
  * bounded.
  */
-public final class KeySightings {
+public final class ListedKeyBuffer {
   private static final int MAX_KEY_COUNT = 50_000;
 
   /**
-   * True for a suspect, and false for a key that is hidden only if its directory is authoritative.
+   * True for a candidate that may be hidden in any directory, and false for a key that is hidden
+   * only if its directory is authoritative.
    */
   private Map<String, Boolean> keys = new LinkedHashMap<>();
 
-  final SiblingSightings siblings = new SiblingSightings();
+  final ListedSiblingBuffer siblings = new ListedSiblingBuffer();
 
   /** Returns whether every name in an object key or common prefix can be shown. */
   public static boolean isPath(String key) {
-    return ReconcilerKeys.getDirectoryPrefixes(key).stream().allMatch(KeySightings::hasShownName)
+    return ReconcilerKeys.getDirectoryPrefixes(key).stream().allMatch(ListedKeyBuffer::hasShownName)
         && hasShownName(key);
   }
 
@@ -40,7 +41,7 @@ public final class KeySightings {
    * Returns the keys of a delimited {@code page} that have no valid name or that a directory
    * shadows.
    */
-  public static List<String> findSuspects(ListPage page) {
+  public static List<String> findHiddenKeyCandidates(ListPage page) {
     Set<String> prefixes = new HashSet<>(page.commonPrefixes());
     return page.streamKeys()
         .filter(
@@ -55,7 +56,7 @@ public final class KeySightings {
     return key.startsWith(NamespacePath.RESERVED_NAME + "/");
   }
 
-  public void addSuspect(String key) {
+  public void addHiddenKeyCandidate(String key) {
     addKey(key, true);
   }
 
@@ -71,9 +72,9 @@ public final class KeySightings {
     }
   }
 
-  private synchronized void addKey(String key, boolean suspect) {
+  private synchronized void addKey(String key, boolean isCandidate) {
     if (keys.size() < MAX_KEY_COUNT && !isReserved(key)) {
-      keys.merge(key, suspect, Boolean::logicalOr);
+      keys.merge(key, isCandidate, Boolean::logicalOr);
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.Map;
  * owned, and a large directory shows the same ones at every scan. So a version that was found owned
  * is left out for some minutes. Thread-safe and bounded.
  */
-final class SiblingSightings {
+final class ListedSiblingBuffer {
   private static final int MAX_OBJECT_COUNT = 50_000;
   private static final int OWNED_TABLE_SIZE = 1 << 18;
 

@@ -8,17 +8,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SiblingSightingsTest {
-  private final SiblingSightings sightings = new SiblingSightings();
+class ListedSiblingBufferTest {
+  private final ListedSiblingBuffer listedKeyBuffer = new ListedSiblingBuffer();
 
   private void addObject(String key, String etag, long epochSecond) {
-    sightings.addObject(new ObjectSummary(key, 1, etag, Instant.ofEpochSecond(epochSecond)));
+    listedKeyBuffer.addObject(new ObjectSummary(key, 1, etag, Instant.ofEpochSecond(epochSecond)));
   }
 
   @BeforeEach
   void markObjectsOwned() {
     IntStream.range(0, 1000).forEach(number -> addObject("file-" + number, "etag", 1));
-    sightings.markOwned(sightings.drainObjects().values());
+    listedKeyBuffer.markOwned(listedKeyBuffer.drainObjects().values());
   }
 
   @Test
@@ -28,15 +28,15 @@ class SiblingSightingsTest {
     addObject("file-3", "etag", 2);
     addObject("other", "etag", 1);
 
-    assertThat(sightings.drainObjects()).containsOnlyKeys("file-2", "file-3", "other");
+    assertThat(listedKeyBuffer.drainObjects()).containsOnlyKeys("file-2", "file-3", "other");
   }
 
   @Test
   void reportsAnOwnedVersionAgainLater() {
-    IntStream.range(0, 256).forEach(unused -> sightings.drainObjects());
+    IntStream.range(0, 256).forEach(unused -> listedKeyBuffer.drainObjects());
 
     addObject("file-1", "etag", 1);
 
-    assertThat(sightings.drainObjects()).containsOnlyKeys("file-1");
+    assertThat(listedKeyBuffer.drainObjects()).containsOnlyKeys("file-1");
   }
 }
