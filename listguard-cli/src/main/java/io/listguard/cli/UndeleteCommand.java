@@ -68,6 +68,11 @@ final class UndeleteCommand extends ClientCommand {
           "%d earlier versions stay removed, because their directory returned with later ones. See `listguard undelete --list %s`%n",
           result.skippedCount(), path);
     }
+    if (result.renamedCount() > 0) {
+      System.err.printf(
+          "%d entries stay removed, because they were renamed after that time. See `listguard undelete --list %s`, and undelete each by its path%n",
+          result.renamedCount(), path);
+    }
   }
 
   private static Instant parseTime(String text) {

@@ -28,8 +28,10 @@ public final class HistoryClient {
    *
    * @param skippedCount the entries that stay removed, because their directory returned with a
    *     later version at their path
+   * @param renamedCount those that stay removed although they existed at the given time, because a
+   *     rename gave them their paths after it
    */
-  public record UndeleteResult(int undeletedCount, int skippedCount) {}
+  public record UndeleteResult(int undeletedCount, int skippedCount, int renamedCount) {}
 
   private final RequestSender sender;
   private final NamespaceClient namespace;
@@ -121,8 +123,8 @@ public final class HistoryClient {
 
   /**
    * Atomically moves what was last removed from {@code path} to {@code destination}, or with {@code
-   * asOf} everything that was at or under {@code path} then and has been removed since. Fails with
-   * {@code ALREADY_EXISTS} instead of replacing anything.
+   * asOf} everything that has been removed from a path at or under {@code path} that it had then.
+   * Fails with {@code ALREADY_EXISTS} instead of replacing anything.
    */
   public UndeleteResult undelete(String path, String destination, @Nullable Instant asOf)
       throws ListGuardException {
@@ -139,7 +141,8 @@ public final class HistoryClient {
                     response ->
                         new UndeleteResult(
                             response.getMutation().getUndeletedCount(),
-                            response.getMutation().getSkippedCount())));
+                            response.getMutation().getSkippedCount(),
+                            response.getMutation().getRenamedCount())));
   }
 
   private CompletableFuture<Void> sendChange(HistoryRequest.Builder change) {

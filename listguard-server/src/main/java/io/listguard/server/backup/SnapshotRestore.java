@@ -97,6 +97,9 @@ final class SnapshotRestore {
 
   private List<String> listCandidateKeys(TreeSnapshot snapshot, String formerKey, FileEntry file) {
     List<String> keys = new ArrayList<>(List.of(file.getObjectKey(), formerKey));
+    if (file.getLength() == 0) {
+      return keys;
+    }
     for (Content content : listContents(file)) {
       Optional.ofNullable(retainedKeysByContent.get(content)).ifPresent(keys::add);
       for (String trackedPath : snapshot.getTrackedPathsList()) {
@@ -136,7 +139,8 @@ final class SnapshotRestore {
         backedUp.toBuilder().addAllRestoredGenerations(snapshotsByGeneration.keySet());
     for (SnapshotMember.Builder member : page.getMembersBuilderList()) {
       FileEntry file = member.getEntry().getFile();
-      if (file.getLength() > 0) {
+      // An empty file needs an object only for the attributes that its entry lacks.
+      if (file.getLength() > 0 || (member.getEntry().hasFile() && !file.getHasAllAttributes())) {
         listCandidateKeys(page.getSnapshot(), page.getPrefix() + member.getName(), file).stream()
             .filter(StagingKeys::isNaturalKey)
             .distinct()

@@ -26,6 +26,7 @@ import io.listguard.server.namespace.Lineages;
 import io.listguard.server.namespace.Location;
 import io.listguard.server.namespace.NamespaceService;
 import io.listguard.server.namespace.StoreView;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -149,28 +150,35 @@ public record SnapshotTransfer(NamespaceService namespace) {
             index.getScheduler());
   }
 
+  /**
+   * Of several files with the same bytes, it prefers the unchanged one and then a retained one. Any
+   * other may be an overwrite with other attributes.
+   */
   private CompletableFuture<Optional<Location.File>> findFile(
       TreeSnapshot snapshot, SnapshotMember member, long timestamp) {
-    CompletableFuture<Optional<Location.File>> result = completedFuture(Optional.empty());
-    for (String candidate : member.getCandidatePathsList()) {
-      NamespacePath path = NamespacePath.parseInternal(candidate);
-      if (path.startsWith(NamespacePath.HISTORY)
-          || snapshot.getTrackedPathsList().stream()
-              .map(NamespacePath::parse)
-              .anyMatch(path::startsWith)) {
-        result =
-            result.thenCompose(
-                found ->
-                    found.isPresent()
-                        ? completedFuture(found)
-                        : namespace
-                            .getPaths()
-                            .locate(path, timestamp)
-                            .thenApply(
-                                location -> selectMatch(location, member.getEntry().getFile())));
-      }
-    }
-    return result;
+    List<NamespacePath> paths =
+        member.getCandidatePathsList().stream()
+            .map(NamespacePath::parseInternal)
+            .filter(
+                path ->
+                    path.startsWith(NamespacePath.HISTORY)
+                        || snapshot.getTrackedPathsList().stream()
+                            .map(NamespacePath::parse)
+                            .anyMatch(path::startsWith))
+            .toList();
+    Entry expected = member.getEntry();
+    Comparator<Location.File> preference =
+        Comparator.comparing(
+                (Location.File file) ->
+                    file.slot().getEntry().getModificationTimeMillis()
+                        != expected.getModificationTimeMillis())
+            .thenComparing(file -> !file.position().toPath().startsWith(NamespacePath.HISTORY));
+    return Futures.mapAll(paths, path -> namespace.getPaths().locate(path, timestamp))
+        .thenApply(
+            locations ->
+                locations.stream()
+                    .flatMap(location -> selectMatch(location, expected.getFile()).stream())
+                    .min(preference));
   }
 
   private static Optional<Location.File> selectMatch(Location location, FileEntry expected) {

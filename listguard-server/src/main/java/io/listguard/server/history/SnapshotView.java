@@ -215,7 +215,7 @@ record SnapshotView(Index index, TreeSnapshot snapshot, long timestamp) {
 
   /** Returns the entry of {@code member}, with the object that has its bytes now. */
   CompletableFuture<Entry> locateObject(Member member) {
-    // An empty file of a restored snapshot has neither an id nor an object.
+    // An empty file of a restored snapshot may have neither an id nor an object.
     return member.departed() && member.entry().getFile().getLineage().getFileId() != 0
         ? followFile(member, 0)
         : completedFuture(member.entry());

@@ -2,6 +2,7 @@ package io.listguard.server.namespace;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.listguard.common.Futures;
 import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
@@ -133,7 +134,8 @@ final class HistoryPlanner {
                 HistoryRows.getItemName(
                     requestId, path, removed.replaced() ? ++replacementCount : 0))
             .setDirectory(entry.hasDirectory())
-            .setPlacementTimeMillis(getPlacementTimeMillis(entry))
+            .setCreationTimeMillis(entry.getModificationTimeMillis())
+            .setPlacementTimeMillis(getPlacementTimeMillis(position.parent(), entry))
             .setRemovalTimeMillis(scheduler.currentTimeMillis())
             .setRemovalEpochSecond(removed.removal().getLatestEpochSecond())
             .setTimestamp(removalTimestamp)
@@ -176,8 +178,10 @@ final class HistoryPlanner {
         : entry;
   }
 
-  static long getPlacementTimeMillis(Entry entry) {
-    return Math.max(entry.getModificationTimeMillis(), entry.getRenameTimeMillis());
+  /** Returns when {@code entry}, a child of {@code parent}, got its path. */
+  static long getPlacementTimeMillis(IndexedDirectory parent, Entry entry) {
+    return Longs.max(
+        entry.getModificationTimeMillis(), entry.getRenameTimeMillis(), parent.renameTimeMillis());
   }
 
   /**

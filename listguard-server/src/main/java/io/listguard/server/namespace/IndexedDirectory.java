@@ -16,13 +16,16 @@ import java.util.List;
  * @param pathIds the ids of the directories on {@code path}, without the root, for the path check
  * @param pathToken changes whenever a directory on {@code path} is renamed
  * @param pathEntries the entries of the same directories
+ * @param renameTimeMillis the last rename of one of them, or 0. A retained directory's own move
+ *     into {@link #HISTORY} does not count.
  */
 public record IndexedDirectory(
     NamespacePath path,
     Entry entry,
     List<Long> pathIds,
     long pathToken,
-    List<DirectoryEntry> pathEntries) {
+    List<DirectoryEntry> pathEntries,
+    long renameTimeMillis) {
 
   public static final IndexedDirectory ROOT =
       new IndexedDirectory(
@@ -32,7 +35,8 @@ public record IndexedDirectory(
               .build(),
           List.of(),
           0,
-          List.of());
+          List.of(),
+          /* renameTimeMillis= */ 0);
 
   public static final IndexedDirectory HISTORY =
       ROOT.resolveReserved(DirectoryIds.HISTORY_PARENT).resolveReserved(DirectoryIds.HISTORY);
@@ -62,7 +66,15 @@ public record IndexedDirectory(
         child,
         appendElement(pathIds, directory.getDirectoryId()),
         pathToken + directory.getRenameToken(),
-        appendElement(pathEntries, directory));
+        appendElement(pathEntries, directory),
+        addRenameTime(renameTimeMillis, getId(), child));
+  }
+
+  /** Returns the {@link #renameTimeMillis} of {@code child}, from that of its parent. */
+  static long addRenameTime(long parentMillis, long parentId, Entry child) {
+    return parentId == DirectoryIds.HISTORY
+        ? 0
+        : Math.max(parentMillis, child.getRenameTimeMillis());
   }
 
   private static <T> List<T> appendElement(List<T> list, T element) {

@@ -109,7 +109,8 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
             Entry.newBuilder().setDirectory(pathEntries.get(pathEntries.size() - 1)).build(),
             Lists.transform(pathEntries, DirectoryEntry::getDirectoryId),
             target.getParent().getPathToken(),
-            pathEntries);
+            pathEntries,
+            /* renameTimeMillis= */ 0);
     return new Position(parent, operation.getName());
   }
 

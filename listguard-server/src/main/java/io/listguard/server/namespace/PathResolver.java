@@ -162,6 +162,7 @@ public final class PathResolver {
     private final List<Long> pathIds = new ArrayList<>();
     private Entry entry = IndexedDirectory.ROOT.entry();
     private long pathToken;
+    private long renameTimeMillis;
     private long lastVersion;
     private final List<DirectoryEntry> pathEntries = new ArrayList<>();
 
@@ -209,6 +210,9 @@ public final class PathResolver {
       if (!slot.getEntry().hasDirectory()) {
         return false;
       }
+      renameTimeMillis =
+          IndexedDirectory.addRenameTime(
+              renameTimeMillis, entry.getDirectory().getDirectoryId(), slot.getEntry());
       entry = slot.getEntry();
       lastVersion = Math.max(lastVersion, slot.getVersion());
       pathIds.add(entry.getDirectory().getDirectoryId());
@@ -223,7 +227,8 @@ public final class PathResolver {
           entry,
           ImmutableList.copyOf(pathIds),
           pathToken,
-          ImmutableList.copyOf(pathEntries));
+          ImmutableList.copyOf(pathEntries),
+          renameTimeMillis);
     }
   }
 

@@ -79,7 +79,8 @@ final class UndeletePlanner {
   }
 
   CompletableFuture<MutationResponse> plan() {
-    return new UndeleteSelector(namespace, request, timestamp)
+    var selector = new UndeleteSelector(namespace, request, timestamp);
+    return selector
         .selectSources()
         .thenCompose(
             sources ->
@@ -94,7 +95,7 @@ final class UndeletePlanner {
                                     /* container= */ null),
                                 buildTree(sources)),
                         namespace.getIndex().getScheduler()))
-        .thenApply(unused -> response.build());
+        .thenApply(unused -> response.setRenamedCount(selector.getRenamedCount()).build());
   }
 
   private Node buildTree(Map<NamespacePath, UndeleteSelector.Source> sources) {

@@ -53,6 +53,7 @@ final class UndeleteSelector {
 
   private final Map<NamespacePath, Source> selected = new HashMap<>();
   private long lastDescendantTimestamp;
+  private int renamedCount;
 
   UndeleteSelector(NamespaceService namespace, Undelete request, long timestamp) {
     this.index = namespace.getIndex();
@@ -101,12 +102,19 @@ final class UndeleteSelector {
 
   private synchronized void addItem(int partition, Row row) {
     RemovedItem item = Rows.parse(RemovedItem.parser(), row.value());
-    if (request.hasAsOfMillis()
-        && (item.getRemovalTimeMillis() <= request.getAsOfMillis()
-            || item.getPlacementTimeMillis() > request.getAsOfMillis())) {
+    if (request.hasAsOfMillis() && item.getRemovalTimeMillis() <= request.getAsOfMillis()) {
       return;
     }
     NamespacePath itemPath = NamespacePath.parse(item.getPath());
+    if (isAfterRequestTime(item.getPlacementTimeMillis())) {
+      // The row of an earlier release has no creation time.
+      if (itemPath.startsWith(path)
+          && item.getCreationTimeMillis() != 0
+          && !isAfterRequestTime(item.getCreationTimeMillis())) {
+        renamedCount++;
+      }
+      return;
+    }
     var source = new Source(partition, row, item, HistoryRows.getPosition(item));
     if (path.startsWith(itemPath)) {
       containers.add(source);
@@ -124,6 +132,15 @@ final class UndeleteSelector {
           "One undelete can consider %d separate removals, and %s has more. Undelete its subdirectories, or give a later time"
               .formatted(MAX_ITEM_COUNT, path));
     }
+  }
+
+  private boolean isAfterRequestTime(long timeMillis) {
+    return request.hasAsOfMillis() && timeMillis > request.getAsOfMillis();
+  }
+
+  /** Returns the number of removals that existed at the request's time, but had another path. */
+  synchronized int getRenamedCount() {
+    return renamedCount;
   }
 
   /** Takes the last container that has {@code path}, or with a time the first. */
@@ -157,12 +174,7 @@ final class UndeleteSelector {
                   location instanceof Location.Directory directory
                       ? directory.directory().entry()
                       : location instanceof Location.File file ? file.slot().getEntry() : null;
-              // The item itself has the time of its removal as that of its last rename.
-              boolean isItem = current.equals(container.position().toPath());
-              if (entry == null
-                  || (!isItem
-                      && request.hasAsOfMillis()
-                      && HistoryPlanner.getPlacementTimeMillis(entry) > request.getAsOfMillis())) {
+              if (entry == null) {
                 return completedFuture(false);
               }
               return paths
@@ -172,6 +184,12 @@ final class UndeleteSelector {
                         var position =
                             new Position(
                                 ((Location.Directory) parent).directory(), current.getName());
+                        // The item itself has the time of its removal as that of its last rename.
+                        if (!position.toPath().equals(container.position().toPath())
+                            && isAfterRequestTime(
+                                HistoryPlanner.getPlacementTimeMillis(position.parent(), entry))) {
+                          return false;
+                        }
                         selected.put(
                             path,
                             new Source(
@@ -195,12 +213,16 @@ final class UndeleteSelector {
     if (selected.isEmpty()) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,
-          "No removal of %s%s is retained; see `listguard undelete --list` and `listguard retention list`"
+          "No removal of %s%s is retained%s; see `listguard undelete --list` and `listguard retention list`"
               .formatted(
                   path,
                   request.hasAsOfMillis()
                       ? " as of " + Instant.ofEpochMilli(request.getAsOfMillis())
-                      : ""));
+                      : "",
+                  renamedCount == 0
+                      ? ""
+                      : ". %d came to their paths by later renames, and need a later time"
+                          .formatted(renamedCount)));
     }
     return selected;
   }

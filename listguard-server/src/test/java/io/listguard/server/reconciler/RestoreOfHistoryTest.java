@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
-import io.listguard.protocol.wire.Entry;
 import io.listguard.protocol.wire.HistoryRequest;
 import io.listguard.protocol.wire.HistoryResponse;
 import io.listguard.protocol.wire.ListRequest;
@@ -177,6 +176,17 @@ class RestoreOfHistoryTest {
         HistoryRequest.newBuilder().setCreateSnapshot(SnapshotCreation.newBuilder().setName(name)));
   }
 
+  private String findObjectKey(String snapshotPath) {
+    NamespacePath path = NamespacePath.parse(snapshotPath);
+    return fixture
+        .awaitCall(
+            node ->
+                new SnapshotService(node.namespace(), 0)
+                    .lookUp(path, () -> node.namespace().lookUp(path)))
+        .getFile()
+        .getObjectKey();
+  }
+
   /** Returns the bytes by listing key. Those of a directory are empty. */
   private Map<String, String> readSnapshot(String name) {
     String root = "/w/t/.snapshot/" + name;
@@ -188,13 +198,7 @@ class RestoreOfHistoryTest {
                 node ->
                     new SnapshotService(node.namespace(), 0)
                         .list(request, () -> node.listings().list(request))))) {
-      NamespacePath path = NamespacePath.parse(root + "/" + listed.name());
-      Entry entry =
-          fixture.awaitCall(
-              node ->
-                  new SnapshotService(node.namespace(), 0)
-                      .lookUp(path, () -> node.namespace().lookUp(path)));
-      String key = entry.getFile().getObjectKey();
+      String key = findObjectKey(root + "/" + listed.name());
       contents.put(listed.toKey(), key.isEmpty() ? "" : fixture.bucket.getContents().get(key));
     }
     return contents;
@@ -456,6 +460,25 @@ class RestoreOfHistoryTest {
           fixture.deletePath("/w/t/b");
           awaitSweep();
         });
+  }
+
+  @Test
+  void restoredSnapshotKeepsTheObjectsThatHaveTheAttributesOfImportedFiles() throws IOException {
+    awaitSweep();
+    fixture.bucket.putObject("w/t/zero", "");
+    fixture.bucket.putObject("w/t/updated", "rows");
+    fixture.world.runFor(LAG.multipliedBy(3));
+    fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
+    fixture.world.runFor(LAG.multipliedBy(10));
+    createSnapshot("s");
+    writeBackup();
+    fixture.putFile("/w/t/updated", "rows");
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(findObjectKey("/w/t/.snapshot/s/zero")).isEqualTo("w/t/zero");
+    assertThat(findObjectKey("/w/t/.snapshot/s/updated"))
+        .startsWith(NamespacePath.HISTORY.toPrefix());
   }
 
   @Test

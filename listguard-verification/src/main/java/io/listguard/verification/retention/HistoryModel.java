@@ -112,7 +112,18 @@ public final class HistoryModel {
         retainedPath != null
             && (isAtOrUnder(path, retainedPath)
                 || (isDirectory(path) && isAtOrUnder(retainedPath, path)));
-    removals.add(new Removed(path, takeSubtree(nodes, path), step, retained));
+    int placementStep = findPlacementStep(nodes, path);
+    NavigableMap<String, Node> subtree = takeSubtree(nodes, path);
+    subtree.put(path, new Node(requireNonNull(subtree.get(path)).content(), placementStep));
+    removals.add(new Removed(path, subtree, step, retained));
+  }
+
+  /** Returns the step since which a node has had {@code path}. */
+  private static int findPlacementStep(Map<String, Node> nodes, String path) {
+    return Maps.filterKeys(nodes, ancestor -> isAtOrUnder(path, ancestor)).values().stream()
+        .mapToInt(Node::placementStep)
+        .max()
+        .orElseThrow();
   }
 
   void rename(String source, String destination) {
@@ -155,7 +166,8 @@ public final class HistoryModel {
         } else if (selected.isEmpty()) {
           return Optional.of(ErrorCode.PRECONDITION_FAILED);
         }
-      } else if (node != null && (asOfStep == null || node.placementStep() <= asOfStep)) {
+      } else if (node != null
+          && (asOfStep == null || findPlacementStep(old.nodes(), path) <= asOfStep)) {
         selected.putIfAbsent(path, old);
       }
     }

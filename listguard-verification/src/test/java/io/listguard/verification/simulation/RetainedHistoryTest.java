@@ -28,10 +28,12 @@ import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
 import io.listguard.server.testing.TestBucket;
 import io.listguard.simulator.SimulatorSettings;
+import io.listguard.testing.KnownIssue;
 import io.listguard.verification.history.History;
 import io.listguard.verification.retention.HistoryAnswers;
 import io.listguard.verification.retention.HistoryModel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +146,57 @@ class RetainedHistoryTest {
       world.await(history.undeleteAsync("/w/t", "/w/t", null));
       assertThat(readFile("/w/t/f")).isEqualTo(content);
     }
+  }
+
+  private Instant takeInstant() {
+    world.runFor(Duration.ofMillis(10));
+    Instant now = Instant.ofEpochMilli(world.currentTimeMillis());
+    world.runFor(Duration.ofMillis(10));
+    return now;
+  }
+
+  @Test
+  void undeleteAsOfATimeOmitsAJobThatWasCommittedLater() {
+    putFile("/w/t/day=1/f", "committed");
+    putFile("/staging/f", "first half");
+    world.await(history.setRetentionAsync("/w", KEEP));
+    Instant time = takeInstant();
+    putFile("/staging/g", "second half");
+    world.await(client.renameAsync("/staging", "/w/t/day=2"));
+    List.of("/w/t/day=1/f", "/w/t/day=2/f", "/w/t/day=2/g").forEach(this::delete);
+
+    assertThat(world.await(history.undeleteAsync("/w/t", "/u", time)))
+        .isEqualTo(new HistoryClient.UndeleteResult(1, 0, /* renamedCount= */ 1));
+    assertThat(listKeys("/u", ListOptions.RECURSIVE)).containsExactly("day=1/", "day=1/f");
+  }
+
+  @Test
+  void undeleteAsOfATimeOmitsSuchAJobInARemovedDirectory() {
+    putFile("/w/t/f", "committed");
+    putFile("/staging/f", "first half");
+    world.await(history.setRetentionAsync("/w", KEEP));
+    Instant time = takeInstant();
+    world.await(client.renameAsync("/staging", "/w/t/d"));
+    delete("/w/t");
+
+    assertRefused(history.undeleteAsync("/w/t/d/f", "/f", time), ErrorCode.NOT_FOUND, "/w/t/d/f");
+    world.await(history.undeleteAsync("/w/t/f", "/f", time));
+  }
+
+  @Test
+  @KnownIssue(id = "undelete-omits-renamed", failure = "the files of that time")
+  void undeleteAsOfATimeReturnsAFileThatWasRenamedLater() {
+    putFile("/t/f", "f");
+    putFile("/t/g", "g");
+    world.await(history.setRetentionAsync("/t", KEEP));
+    Instant time = takeInstant();
+    world.await(client.renameAsync("/t/g", "/t/h"));
+    List.of("/t/f", "/t/h").forEach(this::delete);
+    world.await(history.undeleteAsync("/t", "/t", time));
+
+    assertThat(listKeys("/t", ListOptions.CHILDREN))
+        .as("the files of that time")
+        .containsExactly("f", "g");
   }
 
   @Test
