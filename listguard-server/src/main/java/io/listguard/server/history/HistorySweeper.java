@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.ReconcilerStatus;
 import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.server.bucket.read.StoreClock;
 import io.listguard.server.bucket.rows.ChangeBatch;
+import io.listguard.server.bucket.rows.ReconcilerKeys;
 import io.listguard.server.bucket.rows.RowFinder;
 import io.listguard.server.bucket.rows.StoredRow;
 import io.listguard.server.index.common.ConflictException;
@@ -134,6 +135,12 @@ public final class HistorySweeper {
       return scanTable(Table.REMOVED_ITEM, this::sweepItems)
           .thenCompose(unused -> deleteRows(Table.DEPARTED_ENTRY, Sweep::isObsoleteDeparture))
           .thenCompose(unused -> deleteRows(Table.FILE_LOCATION, Sweep::isObsoleteLocation))
+          .thenCompose(
+              unused ->
+                  partition == ReconcilerKeys.GLOBAL_PARTITION
+                      ? scanTable(
+                          Table.IMPORTED_TREE, (rows, table, timestamp) -> sweepImportedTrees(rows))
+                      : completedFuture(null))
           .thenRun(
               () ->
                   totalsByPartition.put(
@@ -143,6 +150,27 @@ public final class HistorySweeper {
                           fileCount,
                           index.getScheduler().nanoTime()
                               + PAUSE_PER_ROW.multipliedBy(keptRowCount).toNanos())));
+    }
+
+    /** A deleted directory has no parent link. Neither has the root, whose row stays. */
+    private CompletableFuture<Void> sweepImportedTrees(List<StoredRow> rows) {
+      return rowFinder
+          .findRows(
+              Lists.transform(rows, ReconcilerKeys::getId),
+              id -> ReconcilerKeys.locateById(Table.PARENT_LINK, id))
+          .thenCompose(
+              links -> {
+                var changes = new ChangeBatch(index);
+                for (StoredRow row : rows) {
+                  long id = ReconcilerKeys.getId(row);
+                  if (id == DirectoryIds.ROOT || links.containsKey(id)) {
+                    keptRowCount++;
+                  } else {
+                    changes.deleteRow(row);
+                  }
+                }
+                return changes.commit();
+              });
     }
 
     private static boolean isObsoleteDeparture(StoredRow row, HistoryTable table) {

@@ -1,5 +1,6 @@
 package io.listguard.server.reconciler;
 
+import io.listguard.objectstore.ObjectMetadata;
 import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import io.listguard.server.backup.Difference;
 import io.listguard.server.backup.Restore;
 import io.listguard.server.history.SnapshotService;
 import io.listguard.server.index.format.Table;
+import io.listguard.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -462,16 +464,67 @@ class RestoreOfHistoryTest {
         });
   }
 
-  @Test
-  void restoredSnapshotKeepsTheObjectsThatHaveTheAttributesOfImportedFiles() throws IOException {
+  /** Takes the snapshot "s" and a backup, after an import of what {@code directWrites} stores. */
+  private void backUpImportedSnapshot(Runnable directWrites) throws IOException {
     awaitSweep();
-    fixture.bucket.putObject("w/t/zero", "");
-    fixture.bucket.putObject("w/t/updated", "rows");
+    directWrites.run();
     fixture.world.runFor(LAG.multipliedBy(3));
     fixture.sendOverlay(OverlayRequest.newBuilder().setStartImport("/"));
     fixture.world.runFor(LAG.multipliedBy(10));
     createSnapshot("s");
     writeBackup();
+  }
+
+  private void assertMultipartFileIsRestoredAfter(Runnable change) throws IOException {
+    backUpImportedSnapshot(() -> fixture.bucket.putObjectInParts("w/t/large", "large", ObjectMetadata.EMPTY));
+    change.run();
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(differences)
+        .as("the snapshot's outcome")
+        .doesNotContain(new Difference(Difference.Kind.REMOVED, "/w/t/.snapshot/s/", ""));
+    assertThat(readSnapshot("s")).containsEntry("large", "large");
+  }
+
+  @Test
+  void snapshotIsRestoredFromARetainedCopyWithAnotherEtag() throws IOException {
+    assertMultipartFileIsRestoredAfter(() -> fixture.deletePath("/w/t/large"));
+  }
+
+  @Test
+  @KnownIssue(id = "restore-after-two-moves", failure = "the snapshot's outcome")
+  void snapshotIsRestoredAfterTwoMovesOfAFileThatChangedItsEtag() throws IOException {
+    assertMultipartFileIsRestoredAfter(
+        () -> {
+          fixture.renamePath("/w/t/large", "/w/t/renamed");
+          awaitSweep();
+          fixture.deletePath("/w/t/renamed");
+        });
+  }
+
+  @Test
+  @KnownIssue(id = "restored-snapshot-attributes", failure = "the objects that have the attributes")
+  void removedFilesWithTheSameBytesKeepTheirOwnObjectsInARestoredSnapshot() throws IOException {
+    List<String> names = List.of("x", "y");
+    backUpImportedSnapshot(
+        () -> names.forEach(name -> fixture.bucket.putObject("w/t/" + name, "same")));
+    names.forEach(name -> fixture.deletePath("/w/t/" + name));
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(names.stream().map(name -> findObjectKey("/w/t/.snapshot/s/" + name)))
+        .as("the objects that have the attributes")
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void restoredSnapshotKeepsTheObjectsThatHaveTheAttributesOfImportedFiles() throws IOException {
+    backUpImportedSnapshot(
+        () -> {
+          fixture.bucket.putObject("w/t/zero", "");
+          fixture.bucket.putObject("w/t/updated", "rows");
+        });
     fixture.putFile("/w/t/updated", "rows");
     awaitSweep();
     restoreBackup();

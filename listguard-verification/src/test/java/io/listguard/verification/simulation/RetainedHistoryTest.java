@@ -23,6 +23,7 @@ import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.OverlayRequest;
 import io.listguard.protocol.wire.RemovedItem;
+import io.listguard.protocol.wire.TreeSnapshot;
 import io.listguard.server.index.format.Table;
 import io.listguard.server.index.proto.PartitionRequest;
 import io.listguard.server.testing.SimulatedCluster;
@@ -436,6 +437,15 @@ class RetainedHistoryTest {
     assertThat(countCreationTasks("/created")).isLessThan(2 * emptyTaskCount);
     assertThat(countCreationTasks("/imported")).isLessThan(2 * emptyTaskCount);
     assertThat(listKeys("/imported/.snapshot", ListOptions.RECURSIVE)).hasSize(601);
+
+    delete("/imported");
+    assertThat(deployment.cluster.countRows(Table.IMPORTED_TREE)).isOne();
+    for (TreeSnapshot snapshot : world.await(history.listSnapshotsAsync("/"))) {
+      world.await(history.deleteSnapshotAsync(snapshot.getPath(), snapshot.getName()));
+    }
+    awaitSweeps();
+    awaitSweeps();
+    assertThat(deployment.cluster.countRows(Table.IMPORTED_TREE)).isZero();
   }
 
   @Test
@@ -458,6 +468,37 @@ class RetainedHistoryTest {
     inspector.awaitConvergence();
     createSnapshot("/t", "s");
     assertThat(readFile("/t/.snapshot/s/staged/shared/d/f")).isEqualTo("f");
+  }
+
+  @Test
+  @KnownIssue(id = "snapshot-beside-merged-rename", failure = "an acknowledged snapshot")
+  void snapshotIsReadableOrRefusedIfAMergedDirectoryArrivesDuringItsCreation() {
+    bucket.putObject("shared/f", "f");
+    world.runFor(LAG.multipliedBy(2));
+    putFile("/t/f", "f");
+    inspector.awaitConvergence();
+    MessageGates.Gate gate =
+        deployment.gates.delayAll(
+            List.of(
+                    MessageGates.Message.ofKind(PartitionRequest.BodyCase.WRITE),
+                    MessageGates.Message.ofKind(PartitionRequest.BodyCase.PREPARE))
+                ::contains);
+    CompletableFuture<Void> creation = history.createSnapshotAsync("/t", "s", Duration.ZERO);
+    world.runUntil(gate::hasMessages, LAG);
+    gate.stopMatching();
+    CompletableFuture<?> rename = client.renameAsync("/shared", "/t/shared");
+    world.runFor(Duration.ofMillis(200));
+    gate.releaseMessages();
+    world.await(rename);
+
+    if (world.await(HistoryAnswers.findFailure(creation)).isEmpty()) {
+      assertThat(
+              world.await(
+                  HistoryAnswers.findFailure(
+                      client.listAsync("/t/.snapshot/s", ListOptions.RECURSIVE))))
+          .as("the failure of a listing of an acknowledged snapshot")
+          .isEmpty();
+    }
   }
 
   @Test
