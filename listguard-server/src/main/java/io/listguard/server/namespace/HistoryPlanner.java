@@ -14,7 +14,6 @@ import io.listguard.protocol.wire.Lineage;
 import io.listguard.protocol.wire.MutationResponse;
 import io.listguard.protocol.wire.RemovedItem;
 import io.listguard.protocol.wire.RequestId;
-import io.listguard.server.bucket.rows.StagingKeys;
 import io.listguard.server.index.coordinator.Transaction;
 import io.listguard.server.index.format.DirectoryIds;
 import io.listguard.server.index.proto.Removal;
@@ -169,7 +168,6 @@ final class HistoryPlanner {
   static Entry excludeConcurrentWrites(Position destination, Entry entry, Removal removal) {
     long objectSecond = StoreView.getObjectSecond(entry);
     return destination.parent().getId() == DirectoryIds.HISTORY
-            && StagingKeys.isNaturalKey(entry.getFile().getObjectKey())
             && entry.hasFile()
             && objectSecond >= removal.getEarliestEpochSecond()
         ? entry.toBuilder()

@@ -1,12 +1,12 @@
 package io.listguard.server.reconciler;
 
-import io.listguard.objectstore.ObjectMetadata;
 import static io.listguard.server.reconciler.ReconcilerFixture.LAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.listguard.objectstore.ObjectMetadata;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.listing.ListingEntry;
 import io.listguard.protocol.wire.HistoryRequest;
@@ -476,7 +476,8 @@ class RestoreOfHistoryTest {
   }
 
   private void assertMultipartFileIsRestoredAfter(Runnable change) throws IOException {
-    backUpImportedSnapshot(() -> fixture.bucket.putObjectInParts("w/t/large", "large", ObjectMetadata.EMPTY));
+    backUpImportedSnapshot(
+        () -> fixture.bucket.putObjectInParts("w/t/large", "large", ObjectMetadata.EMPTY));
     change.run();
     awaitSweep();
     restoreBackup();

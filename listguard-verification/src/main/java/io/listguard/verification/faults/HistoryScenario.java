@@ -151,8 +151,17 @@ final class HistoryScenario implements HistoryRun {
           () ->
               client.sendOverlayAsync(
                   OverlayRequest.newBuilder().setStartImport(root).build(), Subtree.CALL_TIMEOUT));
- waitUntil("the import", () -> sendUntilAnswered(() -> client.sendOverlayAsync(OverlayRequest.newBuilder().setGetBacklog(root).build(), Subtree.CALL_TIMEOUT)).getBacklog().getConverged());
- }
+      waitUntil(
+          "the import",
+          () ->
+              sendUntilAnswered(
+                      () ->
+                          client.sendOverlayAsync(
+                              OverlayRequest.newBuilder().setGetBacklog(root).build(),
+                              Subtree.CALL_TIMEOUT))
+                  .getBacklog()
+                  .getConverged());
+    }
     if (retainedPath != null) {
       sendUntilAnswered(() -> history.setRetentionAsync(root, RETENTION));
     }
