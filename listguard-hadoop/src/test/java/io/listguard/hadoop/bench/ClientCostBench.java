@@ -22,8 +22,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -45,6 +47,7 @@ public final class ClientCostBench {
 
   private static final int PARTITION_COUNT = 10_000;
   private static final int READER_COUNT = 256;
+  private static final int COLD_FILES_PER_WRITER = 5;
   private static final int SAMPLE_COUNT = 21;
   private static final byte[] CONTENT = new byte[256];
 
@@ -86,6 +89,7 @@ public final class ClientCostBench {
         case "wait" -> bench.measureWaiters();
         case "mix" -> bench.measureMix();
         case "writers" -> bench.measureWriters();
+        case "cold-writers" -> bench.measureColdWriters();
         default -> throw new IllegalArgumentException("unknown phase " + phase);
       }
     }
@@ -285,6 +289,37 @@ public final class ClientCostBench {
     FileStatus[] statuses = fileSystem.listStatus(directory.path());
     checkEqual(directory, directory.expectedHash(), FileNames.hashNames(statuses));
     entryCount.add(statuses.length);
+  }
+
+  /** All writers start at once, as the first calls of this JVM. */
+  private void measureColdWriters() throws Exception {
+    Path directory = options.resolvePath("cold-" + ThreadLocalRandom.current().nextLong());
+    int writerCount = options.getIntegers("callers").get(0);
+    var failures = new ConcurrentSkipListMap<Integer, IOException>();
+    var maxNanos = new LongAccumulator(Math::max, 0);
+    ClosedLoop.Result result =
+        ClosedLoop.runAll(
+            writerCount,
+            COLD_FILES_PER_WRITER * writerCount,
+            (caller, index) -> {
+              long startNanos = System.nanoTime();
+              try {
+                createFile(caller, directory, index);
+              } catch (IOException e) {
+                failures.put(index, e);
+              }
+              maxNanos.accumulate(System.nanoTime() - startNanos);
+            });
+    printFigure("cold_writers_creates_per_second", result.getRate());
+    printFigure("cold_writers_create_max_ms", maxNanos.get() / 1e6);
+    printFigure("cold_writers_failure_count", failures.size());
+    if (!failures.isEmpty()) {
+      throw failures.firstEntry().getValue();
+    }
+    checkEqual(
+        directory,
+        FileNames.hashNames(IntStream.range(0, result.count())),
+        FileNames.hashNames(fileSystems.get(0).listStatus(directory)));
   }
 
   private void measureWriters() throws Exception {

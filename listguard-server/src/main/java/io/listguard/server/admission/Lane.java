@@ -140,7 +140,8 @@ public final class Lane implements Caller {
     return !queue.hasJustShed(nowNanos)
         && table.controller.getQueuedCount() == 0
         && runningCount.get() < getWindow() / 2
-        && limiter.isHalfEmpty();
+        && limiter.isHalfEmpty()
+        && !table.getBackgroundGate().areCallersDelayed();
   }
 
   private int getWindow() {

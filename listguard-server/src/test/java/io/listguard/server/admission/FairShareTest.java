@@ -351,6 +351,24 @@ class FairShareTest {
   }
 
   @Test
+  void retriesOfShedCallsAreRefusedWhileTheThreadsAreBusy() {
+    var client = new Client("team").useListings(1_000_000);
+    client.sendAtRate(3000, 15);
+    runSeconds(20);
+    client.request = client.request.toBuilder().setShedBefore(true).build();
+    runOnCpu(1_000_000_000, () -> {});
+    client.clearResults();
+    client.sendAtRate(20, 1);
+    runSeconds(2);
+    assertThat(client.refusals).hasSizeGreaterThan(15);
+
+    client.clearResults();
+    client.sendAtRate(20, 1);
+    runSeconds(2);
+    assertThat(client.latencyMillis).hasSizeGreaterThan(15);
+  }
+
+  @Test
   void hedgeDoesNotOvertakeFirstAttemptsThatWaitLongerThanItMay() {
     IntStream.range(0, 1000).forEach(i -> new Client("team").keepInFlight(40));
     var hedging = new Client("team");
