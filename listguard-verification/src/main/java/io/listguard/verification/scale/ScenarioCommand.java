@@ -65,6 +65,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--index-jvm-option", description = "Adds a JVM option to the index nodes.")
   private List<String> indexJvmOptions = new ArrayList<>();
 
+  @Option(names = "--index-nodes", description = "The number of index nodes, by default 3.")
+  private @Nullable Integer indexNodeCount;
+
   @Option(names = "--tls", description = "Use TLS to and between the index nodes.")
   private boolean tlsEnabled;
 
@@ -202,6 +205,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
     if (basePort != null) {
       builder.setBasePort(basePort);
     }
+    if (indexNodeCount != null) {
+      builder.setIndexNodeCount(indexNodeCount);
+    }
     if (isFullSize()) {
       builder
           .addJvmOptions(ProcessRole.INDEX, FULL_SIZE_JVM_OPTIONS)
@@ -276,11 +282,12 @@ abstract class ScenarioCommand implements Callable<Integer> {
             || !indexJvmOptions.isEmpty()
             || peerDelay != null
             || basePort != null
+            || indexNodeCount != null
             || tlsEnabled;
     return getGenerator().existingCluster && configuresCluster
         ? Optional.of(
             "--existing-cluster excludes --max-lag, --directory, --set, --tls, --peer-delay,"
-                + " --base-port and --index-jvm-option")
+                + " --base-port, --index-nodes and --index-jvm-option")
         : Optional.empty();
   }
 
