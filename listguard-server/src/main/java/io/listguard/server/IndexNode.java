@@ -30,6 +30,7 @@ import io.listguard.server.admin.AdminService;
 import io.listguard.server.admin.AuditLog;
 import io.listguard.server.admin.GatewayRegistry;
 import io.listguard.server.admin.HttpEndpoint;
+import io.listguard.server.admin.NodeLoadMeter;
 import io.listguard.server.admin.NodeMonitor;
 import io.listguard.server.admin.ProtectionRegistry;
 import io.listguard.server.admin.RequestRecorder;
@@ -326,6 +327,16 @@ public final class IndexNode {
     resources.register(clientServer::close);
     replicas.setAvoidanceListener(clientServer::setAvoided);
     monitor.registerMetrics(clientServer, settings.get(NodeSettings.DATA_DIRECTORY));
+    var loadMeter =
+        new NodeLoadMeter(
+            metrics, Runtime.getRuntime().availableProcessors(), connections.clientCount());
+    Periodic.start(
+        scheduler,
+        NodeLoadMeter.INTERVAL,
+        replicas.getFailure(),
+        () ->
+            CompletableFuture.runAsync(
+                () -> replicas.setLoad(loadMeter.measureLoad()), scheduler.controlLoop.getGroup()));
 
     HostAndPort httpAddress = settings.get(NodeSettings.HTTP_ADDRESS);
     new EventLoops("http", 1)

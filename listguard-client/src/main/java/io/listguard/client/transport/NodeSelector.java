@@ -26,10 +26,22 @@ final class NodeSelector {
    */
   private static final int MAX_CONNECTION_COUNT = 2;
 
+  /** A client that ends within half of this time stays on a spare node. */
+  private static final Duration MAX_MOVE_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration MAX_URGENT_MOVE_DELAY = Duration.ofMillis(500);
+
+  /** After this time, the calls on the previous node have usually ended. */
+  private static final Duration DISCONNECT_DELAY = Duration.ofSeconds(2);
+
   private record Failover(RpcChannel channel, long endNanos) {}
+
+  /** The client leaves {@code source} once {@code startNanos} has passed and it has connected. */
+  private record Move(RpcChannel source, long startNanos) {}
 
   private final Scheduler scheduler;
   private volatile @Nullable Failover failover;
+  private volatile @Nullable Move move;
   private volatile boolean standbyScheduled;
   private volatile long standbyNanos;
 
@@ -44,17 +56,63 @@ final class NodeSelector {
     int node =
         current != null && nowNanos - current.endNanos() < 0
             ? Math.max(0, channels.indexOf(current.channel()))
-            : 0;
+            : advanceMove(channels, nowNanos);
     if (channels.get(node).isSuspected() || !mayUse(channels, node)) {
       int trusted = findTrustedNode(channels, 0, new BitSet());
       if (trusted >= 0) {
         preferNode(channels.get(trusted));
         return trusted;
       }
-    } else if (channels.get(node).allowsStandby()) {
+    } else if (move == null && channels.get(node).allowsStandby()) {
       connectStandbyIfDue(channels, node, nowNanos);
     }
     return node;
+  }
+
+  /**
+   * Keeps the calls on {@code source}, the first channel so far, until the new one is connected.
+   */
+  void startMove(RpcChannel source, boolean urgent) {
+    Move previous = move;
+    move =
+        new Move(
+            previous == null ? source : previous.source(),
+            scheduler.nanoTime() + drawDelayNanos(urgent ? MAX_URGENT_MOVE_DELAY : MAX_MOVE_DELAY));
+  }
+
+  /** Returns the node of the running move's source, or else 0. No call waits for a handshake. */
+  private int advanceMove(List<RpcChannel> channels, long nowNanos) {
+    Move current = move;
+    if (current == null) {
+      return 0;
+    }
+    int source = channels.indexOf(current.source());
+    RpcChannel target = channels.get(0);
+    if (source >= 0 && current.source().getState() == State.CONNECTED && !target.isSuspected()) {
+      if (nowNanos - current.startNanos() < 0) {
+        return source;
+      }
+      if (target.getState() != State.CONNECTED) {
+        if (target.getState() == State.DISCONNECTED) {
+          disconnectUnused(channels, source);
+          target.connect();
+        }
+        return source;
+      }
+    }
+    move = null;
+    standbyScheduled = false;
+    scheduler.schedule(DISCONNECT_DELAY, () -> disconnectUnused(channels, 0));
+    return 0;
+  }
+
+  /** Keeps the connections of the first node, of its standby and of {@code usedNode}. */
+  private static void disconnectUnused(List<RpcChannel> channels, int usedNode) {
+    for (int node = MAX_CONNECTION_COUNT; node < channels.size(); node++) {
+      if (node != usedNode && channels.get(node).getState() == State.CONNECTED) {
+        channels.get(node).disconnectIfIdle();
+      }
+    }
   }
 
   /** Connects to the node that a failover would use, and to the one that a failback would. */
@@ -105,6 +163,7 @@ final class NodeSelector {
   }
 
   void preferNode(RpcChannel channel) {
+    move = null;
     failover = new Failover(channel, scheduler.nanoTime() + drawDelayNanos(MAX_FAILBACK_DELAY));
   }
 

@@ -209,7 +209,7 @@ public final class RequestSender implements AutoCloseable {
 
   void recordEndpoints(Response response) {
     if (response.hasEndpoints()) {
-      nodes.adoptEndpoints(response.getIncarnation(), response.getEndpoints());
+      nodes.adoptEndpoints(response.getIncarnation(), response.getEndpoints(), selector);
     }
   }
 

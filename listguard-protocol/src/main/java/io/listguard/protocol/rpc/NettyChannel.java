@@ -182,6 +182,19 @@ final class NettyChannel implements RpcChannel {
   }
 
   @Override
+  public void disconnectIfIdle() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            if (connection != null && connection.calls.isEmpty() && !suspected) {
+              connection.abort("the connection is idle");
+              suspected = false;
+            }
+          });
+    }
+  }
+
+  @Override
   public boolean isSuspected() {
     return suspected;
   }

@@ -55,6 +55,9 @@ public interface RpcChannel extends AutoCloseable {
   /** Starts to connect without a call, unless there is a connection. */
   default void connect() {}
 
+  /** Closes the connection unless it has unanswered calls. A later call opens another. */
+  default void disconnectIfIdle() {}
+
   /** Fails the calls in flight and all later ones. */
   @Override
   void close();

@@ -16,4 +16,12 @@ public record RpcMessage<T extends MessageLite>(T message, List<ByteBuffer> atta
   public static <T extends MessageLite> RpcMessage<T> of(T message) {
     return new RpcMessage<>(message, List.of());
   }
+
+  public long countAttachmentBytes() {
+    long byteCount = 0;
+    for (int i = 0; i < attachments.size(); i++) {
+      byteCount += attachments.get(i).remaining();
+    }
+    return byteCount;
+  }
 }

@@ -245,7 +245,7 @@ final class ServerConnection extends FrameReader {
   private void writeResult(
       FrameHeader request, @Nullable RpcMessage<?> reply, @Nullable Throwable failure) {
     releaseCapacity(request);
-    if (reply != null && countAttachmentBytes(reply) >= ReplyBudget.MIN_CHARGED_BYTES) {
+    if (reply != null && reply.countAttachmentBytes() >= ReplyBudget.MIN_CHARGED_BYTES) {
       writeLargeReply(request, reply);
     } else if (reply != null) {
       writeReply(request, reply);
@@ -254,14 +254,6 @@ final class ServerConnection extends FrameReader {
     } else {
       writeInternalError(request, failure);
     }
-  }
-
-  private static long countAttachmentBytes(RpcMessage<?> reply) {
-    long byteCount = 0;
-    for (int i = 0; i < reply.attachments().size(); i++) {
-      byteCount += reply.attachments().get(i).remaining();
-    }
-    return byteCount;
   }
 
   private void writeLargeReply(FrameHeader request, RpcMessage<?> reply) {

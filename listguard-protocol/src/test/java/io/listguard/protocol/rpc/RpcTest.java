@@ -115,6 +115,22 @@ class RpcTest {
   }
 
   @Test
+  void onlyAnIdleConnectionIsDisconnectedAndItsServerIsNotSuspected() {
+    RpcChannel channel = openChannel("client");
+    var delayed = sendObservedText(channel, "delay", new CompletableFuture<>());
+    awaitConnection(channel);
+
+    channel.disconnectIfIdle();
+    release.complete(null);
+    assertThat(delayed.join().message().getValue()).isEqualTo("delay");
+    assertThat(channel.getState()).isEqualTo(RpcChannel.State.CONNECTED);
+
+    channel.disconnectIfIdle();
+    await().until(() -> server.getConnectionCount() == 0 && !channel.isSuspected());
+    assertThat(sendText(channel, "echo").join()).isEqualTo("echo");
+  }
+
+  @Test
   void avoidedServerIsSuspectedByOldAndNewCallersAndStillAnswers() {
     RpcChannel channel = openChannel("client");
     var suspicion = new CompletableFuture<Void>();

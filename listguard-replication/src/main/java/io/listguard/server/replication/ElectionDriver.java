@@ -1,18 +1,16 @@
 package io.listguard.server.replication;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import com.alipay.sofa.jraft.core.State;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.listguard.server.replication.proto.ReplicaState;
 import io.listguard.server.replication.topology.Members;
+import io.listguard.server.replication.topology.TopologyStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Decides when a replica campaigns, resigns or transfers its leadership. It affects only liveness:
@@ -29,6 +27,9 @@ final class ElectionDriver {
   /** The groups move over this many more timeouts, so a restarted JVM warms up on one at a time. */
   private static final int BALANCE_SPREAD_FACTOR = 8;
 
+  /** When the spares start to serve, the groups move this many times faster. */
+  private static final int SPREAD_SPEEDUP = 2;
+
   private static final int MAX_BACKOFF_SHIFT = 4;
 
   /** In round timeouts. SOFAJRaft waits 0.6 of one before it repeats a failed call. */
@@ -41,6 +42,7 @@ final class ElectionDriver {
   private final RaftNode node;
   private final StallDetector stallDetector;
   private final Peers peers;
+  private final TopologyStore topology;
   private final int nodeId;
   private final long timeoutNanos;
   private final long balanceOffsetNanos;
@@ -54,6 +56,11 @@ final class ElectionDriver {
   private volatile long lastBalanceNanos;
   private int transferCount;
 
+  /** The spares at the start of this leader's term, or when it last was the preferred leader. */
+  private volatile List<Integer> balancedSpareIds = List.of();
+
+  private volatile List<Integer> observedSpareIds = List.of();
+
   /** The followers that could have taken over at the last check of the followers. */
   private volatile Set<Integer> readyFollowerIds = Set.of();
 
@@ -64,6 +71,7 @@ final class ElectionDriver {
     this.replica = replica;
     this.node = node;
     this.peers = host.peers();
+    this.topology = host.topology();
     this.nodeId = host.config().nodeId();
     this.timeoutNanos = host.roundTimeout().toNanos();
     // Group 0, which every call needs, moves last.
@@ -96,6 +104,7 @@ final class ElectionDriver {
   synchronized void recordLeader() {
     leaderlessTermCount = 0;
     readyFollowerIds = Set.of();
+    balancedSpareIds = observedSpareIds = topology.get().getSpareIdsList();
     lastBalanceNanos = System.nanoTime();
   }
 
@@ -114,7 +123,7 @@ final class ElectionDriver {
             && isQuorumReachable()
             && !isStallCheckDue()
             && !peers.isDemoted(nodeId)
-            && replica.getMembers().allIds().get(0) == nodeId;
+            && rankMembers().get(0) == nodeId;
   }
 
   /** Blocks on the network and the disk. One thread calls it at a time. */
@@ -159,11 +168,16 @@ final class ElectionDriver {
     node.startElection(term);
   }
 
-  /** Returns the members in order of preference as the leader, a demoted one last. */
+  /**
+   * Returns the members in order of preference as the leader, spares and then a demoted one last.
+   */
   private List<Integer> rankMembers() {
-    Map<Boolean, List<Integer>> idsByDemotion =
-        replica.getMembers().allIds().stream().collect(partitioningBy(peers::isDemoted));
-    return Stream.of(false, true).map(idsByDemotion::get).flatMap(List::stream).toList();
+    List<Integer> spareIds = topology.get().getSpareIdsList();
+    return replica.getMembers().allIds().stream()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(peers::isDemoted)
+                .thenComparing(spareIds::contains))
+        .toList();
   }
 
   private boolean isQuorumReachable() {
@@ -213,8 +227,21 @@ final class ElectionDriver {
     long delayNanos =
         balanceOffsetNanos
             + ((BALANCE_DELAY_FACTOR * timeoutNanos) << Math.min(transferCount, MAX_BACKOFF_SHIFT));
+    List<Integer> spareIds = topology.get().getSpareIdsList();
+    if (!spareIds.equals(observedSpareIds)) {
+      observedSpareIds = spareIds;
+      lastBalanceNanos = now;
+    }
     if (members.isMoving() || preferredIds.stream().noneMatch(peers::isReachable)) {
       lastBalanceNanos = now;
+      balancedSpareIds = spareIds;
+    } else if (!spareIds.equals(balancedSpareIds)) {
+      // No node has failed, so there is no backoff. The serving nodes may be overloaded.
+      if (now - lastBalanceNanos > balanceOffsetNanos / (spareIds.isEmpty() ? SPREAD_SPEEDUP : 1)
+          && transferLeadership(preferredIds)) {
+        lastBalanceNanos = now;
+        balancedSpareIds = spareIds;
+      }
     } else if (now - lastBalanceNanos > delayNanos && transferLeadership(preferredIds)) {
       lastBalanceNanos = now;
       transferCount++;

@@ -13,6 +13,7 @@ import io.listguard.protocol.wire.ErrorCode;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
 import io.listguard.server.replication.jraft.LibraryCalls;
+import io.listguard.server.replication.proto.NodeLoad;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
@@ -36,6 +37,7 @@ final class RaftService {
   private final TopologyCoordinator coordinator;
   private final BooleanSupplier diskLow;
   private final NodeState configuredState;
+  private volatile NodeLoad load = NodeLoad.getDefaultInstance();
 
   RaftService(
       HostContext host,
@@ -119,10 +121,15 @@ final class RaftService {
     };
   }
 
+  void setLoad(NodeLoad load) {
+    this.load = load;
+  }
+
   private NodeState getNodeState() {
     NodeState.Builder state =
         configuredState.toBuilder()
             .setTopologyVersion(host.topology().get().getVersion())
+            .setLoad(load)
             .setDiskLow(diskLow.getAsBoolean())
             .setSyncAgeMillis(host.log().getSyncAge().toMillis())
             .setPauseMillis(GcPauses.readTotalMillis())

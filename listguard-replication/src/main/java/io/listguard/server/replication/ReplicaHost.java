@@ -25,6 +25,7 @@ import io.listguard.server.replication.log.GroupState;
 import io.listguard.server.replication.log.HighWaterMark;
 import io.listguard.server.replication.log.LogRecord;
 import io.listguard.server.replication.log.SharedLog;
+import io.listguard.server.replication.proto.NodeLoad;
 import io.listguard.server.replication.proto.NodeRecord;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
@@ -263,6 +264,16 @@ public final class ReplicaHost implements RpcHandler<RaftRequest, RaftResponse>,
   /** After each round of pings, {@code listener} is told whether clients should use other nodes. */
   public void setAvoidanceListener(Consumer<Boolean> listener) {
     avoidanceListener = listener;
+  }
+
+  /** Sets the load that this node's replies to pings report. */
+  public void setLoad(NodeLoad load) {
+    service.setLoad(load);
+  }
+
+  /** Returns whether this node is the last choice of clients and as a leader. */
+  public boolean isSpare() {
+    return context.topology().get().getSpareIdsList().contains(context.config().nodeId());
   }
 
   /** Returns whether a majority of the nodes finds this one slow. */

@@ -29,6 +29,11 @@ public final class ReplicationSettings {
           ValueType.POSITIVE_DURATION,
           "10m",
           "How long a node may be down before its replicas are rebuilt on other nodes.");
+  public static final Setting<Boolean> SPARE_NODES =
+      Setting.ofBoolean(
+          "replication.spare-nodes",
+          true,
+          "Whether a cluster of six or more nodes keeps its clients and leaders on a few of them while those can carry the load.");
   public static final Setting<Long> LOG_SIZE =
       new Setting<>(
           "replication.log-size",
@@ -74,6 +79,7 @@ public final class ReplicationSettings {
       List.of(
           ELECTION_TIMEOUT,
           REBUILD_DELAY,
+          SPARE_NODES,
           LOG_SIZE,
           SNAPSHOT_RATE,
           ADVERTISED_ADDRESS,

@@ -9,6 +9,7 @@ import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.MembershipProgress;
 import io.listguard.server.replication.proto.NodeState;
 import io.listguard.server.replication.proto.Topology;
+import io.listguard.server.replication.topology.SparePlanner;
 import io.listguard.server.replication.topology.Topologies;
 import io.listguard.server.replication.topology.TopologyPlanner;
 import io.listguard.server.storage.RowBatch;
@@ -32,6 +33,8 @@ final class TopologyCoordinator {
   private final HostContext host;
   private final Map<Integer, Replica> replicas;
   private final Executor executor;
+  private SparePlanner sparePlanner = new SparePlanner(System.nanoTime());
+  private long sparePlannerTerm;
   private @Nullable PlannerInput lastInput;
   private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
 
@@ -51,7 +54,9 @@ final class TopologyCoordinator {
               host.topology().get().getVersion(),
               host.peers().getReachableNodes(),
               host.peers().getFailedNodeIds());
-      if (!input.equals(lastInput) || lastStep.isCompletedExceptionally()) {
+      if (!input.equals(lastInput)
+          || lastStep.isCompletedExceptionally()
+          || SparePlanner.needsSteps(host.topology().get())) {
         lastInput = input;
         lastStep = changeMembers(MembershipChange.getDefaultInstance());
       }
@@ -76,6 +81,7 @@ final class TopologyCoordinator {
             Topologies.changeMembers(current, change),
             reachableNodes,
             host.peers().getFailedNodeIds());
+    next = planSpares(next, reachableNodes, leadership.getTerm());
     if (!next.equals(current)) {
       next = next.toBuilder().setVersion(current.getVersion() + 1).build();
       var batch = new RowBatch();
@@ -84,6 +90,16 @@ final class TopologyCoordinator {
     }
     host.topology().adopt(next);
     return Topologies.describeProgress(next, change, reachableNodes.keySet());
+  }
+
+  private Topology planSpares(Topology topology, Map<Integer, NodeState> nodes, long term) {
+    if (term != sparePlannerTerm) {
+      sparePlanner = new SparePlanner(System.nanoTime());
+      sparePlannerTerm = term;
+    }
+    return host.config().settings().get(ReplicationSettings.SPARE_NODES)
+        ? sparePlanner.planSpares(topology, nodes, System.nanoTime())
+        : topology.toBuilder().clearSpareIds().build();
   }
 
   private Topology readTopology(Leadership leadership) {

@@ -19,6 +19,7 @@ import io.listguard.protocol.rpc.RpcServer;
 import io.listguard.protocol.rpc.RpcService;
 import io.listguard.protocol.wire.MembershipChange;
 import io.listguard.protocol.wire.Principal;
+import io.listguard.server.replication.proto.NodeLoad;
 import io.listguard.server.replication.proto.RaftRequest;
 import io.listguard.server.replication.proto.RaftResponse;
 import io.listguard.server.replication.proto.TermReport;
@@ -113,6 +114,11 @@ final class ReplicaProcess {
       case "confirm-disk" -> runAction(host::confirmDisk);
       case "prepare-reboot" -> runAction(host::prepareReboot);
       case "is-demoted" -> completedFuture(String.valueOf(host.isDemoted()));
+      case "report-cpu-percent" ->
+          runAction(
+              () ->
+                  host.setLoad(
+                      NodeLoad.newBuilder().setCallsPerSecond(10_000).setCpuPercent(id).build()));
       case "step-down" -> runAction(getLeadership(id)::stepDown);
       case "start-load" -> runAction(this::startLoad);
       case "stop-load" -> runAction(() -> incrementing = false);

@@ -74,6 +74,7 @@ public final class NodeMonitor {
                     () -> Duration.between(Instant.now(), expiry.end()).toSeconds())
                 .register(metrics));
     Gauge.builder("listguard.demoted", () -> replicas.isDemoted() ? 1 : 0).register(metrics);
+    Gauge.builder("listguard.spare", () -> replicas.isSpare() ? 1 : 0).register(metrics);
     Gauge.builder("listguard.requests.queued", jobs::getQueuedCount).register(metrics);
     Gauge.builder("listguard.groups.leaderless", this::countLeaderlessGroups).register(metrics);
     List.of(

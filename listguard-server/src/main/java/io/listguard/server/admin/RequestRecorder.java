@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 public final class RequestRecorder implements RequestHandler {
   private final Map<Request.BodyCase, Timer> timers = new EnumMap<>(Request.BodyCase.class);
   private final Map<ErrorCode, Counter> failureCounters = new EnumMap<>(ErrorCode.class);
+  private final Counter listingBytes;
   private final AuditLog auditLog;
 
   private final RequestHandler next;
@@ -31,6 +32,7 @@ public final class RequestRecorder implements RequestHandler {
     this.auditLog = auditLog;
 
     this.next = next;
+    listingBytes = metrics.counter("listguard.listing.sent.bytes");
     Duration[] buckets =
         LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 10_000)
             .mapToObj(Duration::ofMillis)
@@ -56,6 +58,9 @@ public final class RequestRecorder implements RequestHandler {
         .thenCompose(
             reply -> {
               recordExchange(request.message(), reply.message(), startNanos);
+              if (reply.message().hasList()) {
+                listingBytes.increment((double) reply.countAttachmentBytes());
+              }
               return auditLog
                   .recordRequest(principal, request.message(), reply.message())
                   .thenApply(unused -> reply);

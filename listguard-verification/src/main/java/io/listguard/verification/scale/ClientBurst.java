@@ -30,7 +30,8 @@ final class ClientBurst {
             .mapToObj(
                 index ->
                     loops
-                        .bindClient(context.createClientBuilder(), index)
+                        .bindClient(
+                            context.createClientBuilder(), index, /* limitsConnections= */ false)
                         .timeout(ClientBuilder.DEFAULT_TIMEOUT)
                         .listingCacheSize(0)
                         .build())

@@ -8,6 +8,7 @@ import io.listguard.objectstore.s3.S3Config;
 import io.listguard.objectstore.s3.S3ObjectStore;
 import io.listguard.protocol.rpc.EventLoops;
 import io.listguard.protocol.rpc.NettyTransport;
+import io.listguard.protocol.rpc.RpcTransport;
 import io.listguard.protocol.rpc.Tls;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -64,9 +65,12 @@ final class ClientLoops implements Executor, AutoCloseable {
   }
 
   /** Assigns the client to loop {@code clientIndex} modulo the number of loops. */
-  ClientBuilder bindClient(ClientBuilder builder, int clientIndex) {
+  ClientBuilder bindClient(ClientBuilder builder, int clientIndex, boolean limitsConnections) {
     EventLoop loop = loops.get(clientIndex % loops.size());
-    return builder.store(store).transport(address -> transport.openChannel(address, loop));
+    RpcTransport bound = address -> transport.openChannel(address, loop);
+    return builder
+        .store(store)
+        .transport(limitsConnections ? new TwoConnectionTransport(bound) : bound);
   }
 
   /** Returns the calling loop, or else any. */

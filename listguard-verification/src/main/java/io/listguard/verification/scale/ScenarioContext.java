@@ -56,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster, clients and figures of one scenario. The first failure ends the scenario. */
 final class ScenarioContext implements Closeable {
+  /** In a larger cluster, a client must discover the nodes to learn which are spares. */
+  private static final int MAX_NODE_COUNT_WITHOUT_SPARES = 5;
+
   static final String CHECKED_LISTING_COUNT = "checked_listing_count";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration HANG_TIMEOUT = ClientPool.CALL_TIMEOUT.multipliedBy(8);
@@ -258,11 +261,15 @@ final class ScenarioContext implements Closeable {
     List<String> endpoints =
         new ArrayList<>(
             Splitter.on(',').splitToList(environment.getOrDefault("LISTGUARD_ENDPOINTS", "")));
+    // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
+    boolean usesTwoNodes = clientCount > 1000;
+    boolean discoversNodes = endpoints.size() > MAX_NODE_COUNT_WITHOUT_SPARES;
     for (int i = 0; i < clientCount; i++) {
       ClientBuilder builder =
-          clientLoops.bindClient(createClientBuilder(), i).timeout(policy.timeout());
-      if (clientCount > 1000) {
-        // Two nodes suffice for a failover, and keep 8,000 clients below 20,000 descriptors.
+          clientLoops
+              .bindClient(createClientBuilder(), i, usesTwoNodes && discoversNodes)
+              .timeout(policy.timeout());
+      if (usesTwoNodes && !discoversNodes) {
         Collections.rotate(endpoints, 1);
         builder.fixedEndpoints(String.join(",", Iterables.limit(endpoints, 2)));
       }

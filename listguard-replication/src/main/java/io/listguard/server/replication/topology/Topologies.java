@@ -68,6 +68,9 @@ public final class Topologies {
       }
       if (!node.getClientAddress().isEmpty()) {
         endpoints.addAddresses(node.getClientAddress());
+        if (topology.getSpareIdsList().contains(node.getId())) {
+          endpoints.addSpareAddresses(node.getClientAddress());
+        }
       } else if (topology.getFounderIdsList().contains(node.getId())) {
         return Endpoints.getDefaultInstance();
       }

@@ -116,7 +116,10 @@ public final class TopologyStore {
         throw new StorageException("Cannot write " + file, e);
       }
       current = new Version(offered);
-      LOG.info("Adopted topology version {}", offered.getVersion());
+      LOG.info(
+          "Adopted topology version {} with the spare nodes {}",
+          offered.getVersion(),
+          offered.getSpareIdsList());
     }
   }
 }
