@@ -2,10 +2,12 @@ package io.listguard.client;
 
 import io.listguard.common.Futures;
 import io.listguard.objectstore.ObjectStoreException;
+import io.listguard.protocol.NamespacePath;
 import io.listguard.protocol.RequestException;
 import io.listguard.protocol.wire.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The boundary at which internal failures become {@link ListGuardException}s. */
@@ -66,5 +68,20 @@ final class Calls {
     return code == ErrorCode.OUTCOME_UNKNOWN
         ? new OutcomeUnknownException(failure.getMessage(), cause)
         : new NotAppliedException(code, failure.getMessage(), cause);
+  }
+
+  static <T> CompletableFuture<T> callWithPath(
+      String path, Function<NamespacePath, CompletableFuture<T>> action) {
+    return start(() -> action.apply(NamespacePath.parse(path)));
+  }
+
+  static <T> CompletableFuture<T> callWithNewPath(
+      String path, Function<NamespacePath, CompletableFuture<T>> action) {
+    return callWithPath(
+        path,
+        parsed -> {
+          parsed.checkCreatable();
+          return action.apply(parsed);
+        });
   }
 }

@@ -1,5 +1,9 @@
 package io.listguard.client;
 
+import static io.listguard.client.Calls.callWithNewPath;
+import static io.listguard.client.Calls.callWithPath;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.listguard.client.transport.RequestSender;
 import io.listguard.client.transport.RequestSender.ClusterTime;
@@ -28,8 +32,13 @@ import java.util.stream.IntStream;
 public final class GatewayClient {
   private final RequestSender sender;
   private final NamespaceClient namespace;
+  private final FileCreator creator;
+  private final int partSize;
 
-  GatewayClient(RequestSender sender, NamespaceClient namespace) {
+  GatewayClient(
+      RequestSender sender, NamespaceClient namespace, FileCreator creator, int partSize) {
+    this.creator = creator;
+    this.partSize = partSize;
     this.namespace = namespace;
     this.sender = sender;
   }
@@ -164,19 +173,56 @@ public final class GatewayClient {
   }
 
   /**
-   * Fails with {@code LEASE_EXPIRED} if a key of {@link ListGuardClient#allocateStagingKeyAsync}
-   * has no lease.
+   * Starts a file that is bound to no parent, and creates none. It ends with {@link
+   * Upload#stageAsync} and {@link #commitStagedAsync}.
    */
+  public CompletableFuture<Upload> createUnboundAsync(String path, CreateOptions options) {
+    return callWithNewPath(
+        path, parsed -> completedFuture(new Upload(creator, parsed, null, options, partSize)));
+  }
+
+  /**
+   * Returns a key that the caller may write once, with its own store client, and then pass to
+   * {@link #commitStagedAsync} of any client with the same token. The key's lease is renewed until
+   * {@code upload} completes.
+   */
+  public CompletableFuture<String> allocateStagingKeyAsync(CompletableFuture<?> upload) {
+    return Calls.start(() -> creator.leases().allocateUnboundKey(upload));
+  }
+
+  /** Fails with {@code PERMISSION_DENIED} if the key has already been committed, to any path. */
+  public CompletableFuture<FileInfo> commitStagedAsync(
+      String path, StagedObject object, CreateOptions options) {
+    return callWithNewPath(path, parsed -> creator.commit(parsed, null, object, options));
+  }
+
+  /** Returns the file at {@code path} if it is the staged object with this nonzero token. */
+  public CompletableFuture<Optional<FileInfo>> findCommittedAsync(String path, long commitToken) {
+    return callWithPath(
+        path,
+        parsed ->
+            Calls.recover(
+                namespace
+                    .lookup(parsed)
+                    .thenApply(
+                        entry ->
+                            Optional.of(FileInfo.of(parsed, entry))
+                                .filter(unused -> entry.getFile().getCommitToken() == commitToken)),
+                ErrorCode.NOT_FOUND,
+                () -> completedFuture(Optional.empty())));
+  }
+
+  /** Fails with {@code LEASE_EXPIRED} if a key of {@link #allocateStagingKeyAsync} has no lease. */
   public CompletableFuture<Void> checkStagingKey(String key) {
     return sendRequest(GatewayRequest.newBuilder().setCheckStagingKey(key)).thenRun(() -> {});
   }
 
-  /** Keeps the lease of a key of {@link ListGuardClient#allocateStagingKeyAsync} for 24 hours. */
+  /** Keeps the lease of a key of {@link #allocateStagingKeyAsync} for 24 hours. */
   public CompletableFuture<Void> extendStagingKey(String key) {
     return sendRequest(GatewayRequest.newBuilder().setExtendStagingKey(key)).thenRun(() -> {});
   }
 
-  /** Makes every later commit of a key of {@link ListGuardClient#allocateStagingKeyAsync} fail. */
+  /** Makes every later commit of a key of {@link #allocateStagingKeyAsync} fail. */
   public CompletableFuture<Void> revokeStagingKey(String key) {
     CompletableFuture<Void> revoked =
         sendRequest(GatewayRequest.newBuilder().setRevokeStagingKey(key)).thenRun(() -> {});

@@ -1,5 +1,7 @@
 package io.listguard.client;
 
+import static io.listguard.client.Calls.callWithNewPath;
+import static io.listguard.client.Calls.callWithPath;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.client.listing.ListOptions;
@@ -28,7 +30,6 @@ import io.listguard.protocol.wire.UnlistedDelete;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -133,7 +134,7 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   public GatewayClient getGatewayClient() {
-    return new GatewayClient(sender, namespace);
+    return new GatewayClient(sender, namespace, creator, partSize);
   }
 
   public static ClientBuilder builder() {
@@ -319,15 +320,6 @@ public final class ListGuardClient implements AutoCloseable {
   }
 
   /**
-   * Starts a file that is bound to no parent, and creates none. It ends with {@link
-   * Upload#stageAsync} and {@link #commitStagedAsync}.
-   */
-  public CompletableFuture<Upload> createUnboundAsync(String path, CreateOptions options) {
-    return callWithNewPath(
-        path, parsed -> completedFuture(new Upload(creator, parsed, null, options, partSize)));
-  }
-
-  /**
    * Like {@link #create}, but fails at once if {@code path} is a directory, or a file that {@code
    * options} may not overwrite. The commit checks again.
    */
@@ -343,37 +335,6 @@ public final class ListGuardClient implements AutoCloseable {
             namespace
                 .resolveParentIfWritable(parsed, options)
                 .thenApply(parent -> new Upload(creator, parsed, parent, options, partSize)));
-  }
-
-  /**
-   * Returns a key that the caller may write once, with its own store client, and then pass to
-   * {@link #commitStagedAsync} of any client with the same token. The key's lease is renewed until
-   * {@code upload} completes.
-   */
-  public CompletableFuture<String> allocateStagingKeyAsync(CompletableFuture<?> upload) {
-    return Calls.start(() -> creator.leases().allocateUnboundKey(upload));
-  }
-
-  /** Fails with {@code PERMISSION_DENIED} if the key has already been committed, to any path. */
-  public CompletableFuture<FileInfo> commitStagedAsync(
-      String path, StagedObject object, CreateOptions options) {
-    return callWithNewPath(path, parsed -> creator.commit(parsed, null, object, options));
-  }
-
-  /** Returns the file at {@code path} if it is the staged object with this nonzero token. */
-  public CompletableFuture<Optional<FileInfo>> findCommittedAsync(String path, long commitToken) {
-    return callWithPath(
-        path,
-        parsed ->
-            Calls.recover(
-                namespace
-                    .lookup(parsed)
-                    .thenApply(
-                        entry ->
-                            Optional.of(FileInfo.of(parsed, entry))
-                                .filter(unused -> entry.getFile().getCommitToken() == commitToken)),
-                ErrorCode.NOT_FOUND,
-                () -> completedFuture(Optional.empty())));
   }
 
   /** Returns every attribute of a file; see {@link OpenFile#readMetadata}. */
@@ -588,21 +549,6 @@ public final class ListGuardClient implements AutoCloseable {
             sender.getScheduler().nanoTime() + timeout.toNanos(), request);
     return Calls.start(
         () -> sender.send(request, policy).thenApply(reply -> getBody.apply(reply.message())));
-  }
-
-  private static <T> CompletableFuture<T> callWithPath(
-      String path, Function<NamespacePath, CompletableFuture<T>> action) {
-    return Calls.start(() -> action.apply(NamespacePath.parse(path)));
-  }
-
-  private static <T> CompletableFuture<T> callWithNewPath(
-      String path, Function<NamespacePath, CompletableFuture<T>> action) {
-    return callWithPath(
-        path,
-        parsed -> {
-          parsed.checkCreatable();
-          return action.apply(parsed);
-        });
   }
 
   /** Fails the calls in flight. A scheduler or store that was passed to the builder stays open. */

@@ -3,7 +3,7 @@ package io.listguard.client;
 /**
  * A complete object at a staging key, with the ETag that the store returned for it.
  *
- * @param commitToken a unique number for {@link ListGuardClient#findCommittedAsync}, or 0
+ * @param commitToken a unique number for {@link GatewayClient#findCommittedAsync}, or 0
  * @param publicEtag the ETag that the file gets
  */
 public record StagedObject(

@@ -67,9 +67,7 @@ public final class Upload {
     return commitIn(null);
   }
 
-  /**
-   * Ends the upload without publishing it, which {@link ListGuardClient#commitStagedAsync} does.
-   */
+  /** Ends the upload without publishing it, which {@link GatewayClient#commitStagedAsync} does. */
   public CompletableFuture<StagedObject> stageAsync() {
     return Calls.start(this::stage);
   }

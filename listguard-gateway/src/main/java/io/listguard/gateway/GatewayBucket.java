@@ -311,6 +311,7 @@ final class GatewayBucket implements S3Backend {
     if (!key.endsWith("/")) {
       CreateOptions options = toOptions(condition, MetadataEncoding.fromRequest(metadata));
       return client
+          .getGatewayClient()
           .createUnboundAsync(path.toString(), options)
           .thenApply(
               upload ->
@@ -340,6 +341,7 @@ final class GatewayBucket implements S3Backend {
       ListGuardClient guarded, NamespacePath path, StagedObject object, CreateOptions options) {
     // A file with an expected ETag has its parents.
     return guarded
+        .getGatewayClient()
         .commitStagedAsync(
             path.toString(),
             object,

@@ -40,6 +40,7 @@ record StagedUploads(ListGuardClient client, ObjectStore store) {
   CompletableFuture<MultipartUpload> createUpload(String key, ObjectMetadata metadata) {
     var renewalEnd = new CompletableFuture<Void>();
     return client
+        .getGatewayClient()
         .allocateStagingKeyAsync(renewalEnd)
         .thenCompose(
             stagingKey ->
@@ -118,7 +119,7 @@ record StagedUploads(ListGuardClient client, ObjectStore store) {
             Exception.class,
             failure -> {
               CompletableFuture<Optional<FileInfo>> lookup =
-                  client.findCommittedAsync(path.toString(), token);
+                  client.getGatewayClient().findCommittedAsync(path.toString(), token);
               // A failed lookup is a refusal, which must not replace an unknown outcome.
               return (failure instanceof OutcomeUnknownException
                       ? lookup.exceptionally(unused -> Optional.empty())

@@ -362,7 +362,10 @@ record IndexRaces(RaceDriver driver) {
     } else {
       String key =
           driver.world.await(
-              driver.client.allocateStagingKeyAsync(CompletableFuture.completedFuture(null)));
+              driver
+                  .client
+                  .getGatewayClient()
+                  .allocateStagingKeyAsync(CompletableFuture.completedFuture(null)));
       driver.producer.writeObject(key, first.content());
       startStagedCommit(first);
       driver.awaitCalls();
@@ -383,6 +386,7 @@ record IndexRaces(RaceDriver driver) {
         () ->
             driver
                 .client
+                .getGatewayClient()
                 .commitStagedAsync(put.path(), staged, CreateOptions.OVERWRITE)
                 .thenApply(unused -> new Result.Applied()));
   }
