@@ -60,6 +60,8 @@ final class TreeNode {
 
   final int depth;
 
+  private final long childDirectoryId;
+
   /** The page starts after this key, which is relative to the directory. */
   final String startAfter;
 
@@ -118,6 +120,8 @@ final class TreeNode {
     this.batchIndex = batchIndex;
     this.startAfter = startAfter;
     startAfterKey = startAfter.isEmpty() ? NO_BYTES : startAfter.getBytes(UTF_8);
+    childDirectoryId =
+        parent == null ? 0 : requireNonNull(child.directory()).getDirectory().getDirectoryId();
     depth = parent == null ? 0 : parent.depth + 1;
     state = State.NEEDS_CURSOR;
   }
@@ -227,7 +231,12 @@ final class TreeNode {
     nextIndex = 0;
     subdirectories = List.of();
     enteredCount = 0;
+    // The thread that has built the children finds the first subdirectory without cache misses.
     searchedChildCount = 0;
+    while (searchedChildCount < children.size()
+        && children.get(searchedChildCount).directory() == null) {
+      searchedChildCount++;
+    }
   }
 
   private void chargeMemory(MemoryBudget.Account memory, long byteCount) {
@@ -260,7 +269,7 @@ final class TreeNode {
     if (parent == null) {
       return location instanceof Location.Directory found ? found.directory().getId() : 0;
     }
-    return getEntry().getDirectory().getDirectoryId();
+    return childDirectoryId;
   }
 
   private Entry getEntry() {

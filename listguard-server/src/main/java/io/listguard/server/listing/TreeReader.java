@@ -2,8 +2,10 @@ package io.listguard.server.listing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.listguard.common.Futures;
+import io.listguard.common.Scheduler;
 import io.listguard.protocol.NamespacePath;
 import io.listguard.server.index.common.Caller;
 import io.listguard.server.index.common.MemoryBudget;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,10 @@ final class TreeReader {
   /** The trees beyond this count are imported after a later listing. */
   private static final int MAX_USED_TREE_COUNT = 1000;
 
+  /** Building larger requests took a quarter of the traversal's one thread. */
+  private static final int MAX_INLINE_DIRECTORY_COUNT = 128;
+
+  private final Scheduler scheduler;
   private final Map<NamespacePath, Location> usedTrees = new LinkedHashMap<>();
   private final SnapshotReader reader;
   private final PageQuery query;
@@ -43,7 +50,8 @@ final class TreeReader {
   /** Covers the batches that the current page has read and not yet written. */
   private volatile MemoryBudget.Account memory;
 
-  TreeReader(SnapshotReader reader, PageQuery query, long timestamp) {
+  TreeReader(Scheduler scheduler, SnapshotReader reader, PageQuery query, long timestamp) {
+    this.scheduler = scheduler;
     this.reader = reader;
     this.query = query;
     this.timestamp = timestamp;
@@ -81,7 +89,13 @@ final class TreeReader {
   /** Reads indexed directories with one request to each partition. */
   void readFromIndex(List<TreeNode> nodes, Caller caller) {
     caller.checkActive();
-    setPendingRead(nodes, listDirectories(nodes, /* isUnchanged= */ null, caller));
+    Supplier<CompletableFuture<Void>> read =
+        () -> listDirectories(nodes, /* isUnchanged= */ null, caller);
+    setPendingRead(
+        nodes,
+        nodes.size() <= MAX_INLINE_DIRECTORY_COUNT
+            ? read.get()
+            : completedFuture(null).thenComposeAsync(unused -> read.get(), scheduler));
   }
 
   /**

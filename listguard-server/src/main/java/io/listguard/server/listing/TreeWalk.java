@@ -71,7 +71,7 @@ final class TreeWalk {
       Caller caller) {
     callers = new SharedCaller(caller);
     this.scheduler = scheduler;
-    this.reader = new TreeReader(reader, query, timestamp);
+    this.reader = new TreeReader(scheduler, reader, query, timestamp);
     this.query = query;
     this.timestamp = timestamp;
     startsListing = firstPage;
