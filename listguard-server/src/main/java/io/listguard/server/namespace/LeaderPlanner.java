@@ -49,6 +49,9 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
     if (existing != null && !listener.hasPreciseStoreTime()) {
       throw new ConflictException("The leader's node cannot date a removal");
     }
+    if (existing != null && operation.getRequiresNoEntry()) {
+      throw new ConflictException("The slot's entry must be retained");
+    }
     MutationRequest request = operation.getRequest();
     Position position = getPosition(operation);
     SlotKey slot = position.toSlotKey();
@@ -60,7 +63,7 @@ record LeaderPlanner(Scheduler scheduler, Index index, NamespaceListener listene
             operation.getEpoch(),
             index.getPartitionCount()));
     transaction.requireUnmoved(position.parent().pathIds(), operation.getResolvedTimestamp());
-    // The sender has found that the path keeps no history.
+    // The sender has found that the operation leaves no history.
     HistoryTable.requireUnchanged(transaction, operation.getResolvedTimestamp());
     if (DirectoryIds.isBacked(slot.directoryId())) {
       // The sender has found it exclusive. Until its import, the store may have the name.

@@ -19,7 +19,11 @@ import java.util.concurrent.CompletableFuture;
 record OperationSender(
     Index index, PathResolver paths, HistoryCache history, NamespaceListener listener) {
   /** An operation, and the partition of its slot. */
-  record Routed(int partition, SlotOperation operation) {}
+  record Routed(int partition, SlotOperation operation) {
+    Routed requireNoEntry() {
+      return new Routed(partition, operation.toBuilder().setRequiresNoEntry(true).build());
+    }
+  }
 
   /**
    * Returns whether {@code request} is likely to change only its own slot. A delete that turns out
@@ -48,10 +52,16 @@ record OperationSender(
     return history
         .readTable(timestamp)
         .thenCompose(
-            table ->
-                table.coversFile(target.path())
-                    ? completedFuture(Optional.empty())
-                    : routeUnlessShared(request, target, principal, timestamp, layout));
+            table -> {
+              if (!table.coversFile(target.path())) {
+                return routeUnlessShared(request, target, principal, timestamp, layout);
+              }
+              // Without a snapshot, a create that replaces nothing leaves no history.
+              return request.hasCreateFile() && table.findTrackers(target.path()).isEmpty()
+                  ? routeUnlessShared(request, target, principal, timestamp, layout)
+                      .thenApply(routed -> routed.map(Routed::requireNoEntry))
+                  : completedFuture(Optional.empty());
+            });
   }
 
   private CompletableFuture<Optional<Routed>> routeUnlessShared(

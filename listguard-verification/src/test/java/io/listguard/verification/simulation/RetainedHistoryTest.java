@@ -412,31 +412,36 @@ class RetainedHistoryTest {
     assertThat(listKeys("/shared/.snapshot/s", ListOptions.RECURSIVE)).containsExactly("f");
   }
 
-  /** Returns the simulated tasks that the creation of a snapshot of {@code path} takes. */
+  /**
+   * Returns the fewest simulated tasks that three snapshots take, since some are the reconciler's.
+   */
   private long countCreationTasks(String path) {
-    long taskCount = world.getScheduledTaskCount();
-    createSnapshot(path, "s" + taskCount);
-    return world.getScheduledTaskCount() - taskCount;
+    long minTaskCount = Long.MAX_VALUE;
+    for (String name : List.of("a", "b", "c")) {
+      long earlierCount = world.getScheduledTaskCount();
+      createSnapshot(path, name);
+      minTaskCount = Math.min(minTaskCount, world.getScheduledTaskCount() - earlierCount);
+    }
+    return minTaskCount;
   }
 
   @Test
   void snapshotOfAnIndexedTreeReadsNoSubdirectory() {
-    IntStream.range(0, 300).forEach(number -> bucket.putObject("imported/" + number + "/f", "f"));
+    // A scan would take a task for each level.
+    String levels = "/d".repeat(200);
+    bucket.putObject("imported" + levels + "/f", "f");
     world.runFor(LAG.multipliedBy(2));
     world.await(
         client.sendOverlayAsync(
             OverlayRequest.newBuilder().setStartImport("/imported").build(), KEEP));
     world.await(client.createDirectoryAsync("/empty"));
-    world.await(
-        Futures.runAll(
-            IntStream.range(0, 300).boxed().toList(),
-            number -> client.createDirectoriesAsync("/created/" + number)));
+    world.await(client.createDirectoriesAsync("/created" + levels));
     inspector.awaitConvergence();
 
     long emptyTaskCount = countCreationTasks("/empty");
     assertThat(countCreationTasks("/created")).isLessThan(2 * emptyTaskCount);
     assertThat(countCreationTasks("/imported")).isLessThan(2 * emptyTaskCount);
-    assertThat(listKeys("/imported/.snapshot", ListOptions.RECURSIVE)).hasSize(601);
+    assertThat(listKeys("/imported/.snapshot/a", ListOptions.RECURSIVE)).hasSize(201);
 
     delete("/imported");
     assertThat(deployment.cluster.countRows(Table.IMPORTED_TREE)).isOne();
