@@ -23,6 +23,7 @@ class FailoverTest {
   private final List<Channel> channels = new ArrayList<>();
   private boolean standbyAllowed = true;
   private boolean throwsError;
+  private boolean callsAwaitHandshake;
   private Duration handshakeDuration = Duration.ZERO;
 
   private final class Channel implements RpcChannel {
@@ -51,6 +52,12 @@ class FailoverTest {
         throw new NoClassDefFoundError("The class loader is closed");
       }
       connect();
+      if (state == State.CONNECTING && callsAwaitHandshake) {
+        return index
+            .scheduler
+            .sleep(handshakeDuration)
+            .thenCompose(unused -> call(service, request, parser, timeout));
+      }
       if (state == State.CONNECTING) {
         return CompletableFuture.failedFuture(RpcException.neverSent("no reply to the handshake"));
       }
@@ -198,6 +205,17 @@ class FailoverTest {
     lookUpFile(createClient());
 
     assertThat(listConnectedChannels()).hasSize(2);
+  }
+
+  @Test
+  void callThatItsChannelHoldsForAHandshakeIsNotHedged() {
+    handshakeDuration = Duration.ofMillis(3200);
+    callsAwaitHandshake = true;
+    lookUpFile(createClient());
+
+    assertThat(channels)
+        .filteredOn(channel -> channel.state != RpcChannel.State.DISCONNECTED)
+        .hasSize(1);
   }
 
   private ListGuardClient createClient() {

@@ -126,7 +126,7 @@ final class RetriedCall {
       if (node < 0
           || (hedging
               && pendingNodes.cardinality() == 1
-              && !sender.getHedgeBudget().tryHedge(channels.get(pendingNodes.nextSetBit(0))))) {
+              && !tryHedge(channels.get(pendingNodes.nextSetBit(0))))) {
         cancelAttempt();
         nextAttempt = scheduler.scheduleTimeout(HedgeBudget.MIN_SILENCE, this::startLaterAttempt);
         return;
@@ -142,6 +142,15 @@ final class RetriedCall {
     }
     Duration timeout = Duration.ofNanos(Math.max(1, remainingNanos));
     sendAttempt(node, timeout, hedging);
+  }
+
+  /**
+   * A channel fails the calls of an unanswered handshake itself, by a timeout that excludes stalls
+   * of this process. A hedge would add a second handshake to such a stall.
+   */
+  private boolean tryHedge(RpcChannel pending) {
+    return pending.getState() == RpcChannel.State.CONNECTED
+        && sender.getHedgeBudget().tryHedge(pending);
   }
 
   /** An attempt that replaces those on suspected nodes is not a hedge. */
