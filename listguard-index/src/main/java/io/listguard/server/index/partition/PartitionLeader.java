@@ -232,9 +232,14 @@ public final class PartitionLeader {
 
   private CompletableFuture<PeerResponse> readShard(
       ShardQuery query, long timestamp, boolean expensive) {
-    if (findCommittedWrite(query, timestamp).isPresent()) {
-      return readCommittedWrite(query, timestamp);
-    }
+    return findCommittedWrite(query, timestamp).isPresent()
+        ? readCommittedWrite(query, timestamp)
+        : readResolvedShard(query, timestamp, expensive);
+  }
+
+  /** Reads after the resolution of each transaction that committed by {@code timestamp}. */
+  private CompletableFuture<PeerResponse> readResolvedShard(
+      ShardQuery query, long timestamp, boolean expensive) {
     // A read of named slots waits only for the holders of those names.
     boolean awaitsAllWrites =
         !query.hasSoleLockHolder() && !(query.hasGet() && locks.hasLocks(query.getDirectoryId()));
@@ -287,17 +292,19 @@ public final class PartitionLeader {
         .thenComposeAsync(
             unused -> {
               Optional<Slot> written = findCommittedWrite(query, timestamp);
+              if (written.isEmpty()) {
+                // The lock may still be held, beside that of a split.
+                return readResolvedShard(query, timestamp, /* expensive= */ false);
+              }
               return readAfter(
-                  written.isPresent()
-                      ? CompletableFuture.completedFuture(null)
-                      : writer.awaitBatch(),
+                  CompletableFuture.completedFuture(null),
                   /* expensive= */ false,
                   () -> {
                     var response =
                         runShardQuery(query, timestamp, /* hasAllWrites= */ false).toBuilder();
                     // A result for another epoch has no slot.
                     for (var named : response.getShardBuilder().getSlotsBuilderList()) {
-                      written.ifPresent(named::setSlot);
+                      named.setSlot(written.get());
                     }
                     return response.build();
                   });

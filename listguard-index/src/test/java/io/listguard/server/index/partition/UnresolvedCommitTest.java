@@ -97,6 +97,30 @@ class UnresolvedCommitTest {
     }
   }
 
+  /** The lookup waits for the second batch, which has a write and the split's prepare. */
+  @Test
+  void lookupSeesTheCommittedWriteIfASplitLocksItsShard() {
+    group.setAppendDelay(ROUND_TRIPS.multipliedBy(2));
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (String name : List.of("b", "c")) {
+      Transaction other = index.beginTransaction();
+      other.putEntry(new SlotKey(SLOT.directoryId(), name), createEntry(1));
+      writes.add(other.commit());
+      world.runFor(Duration.ofMillis(10));
+    }
+    index.getSplitter().requestSplit(SLOT.directoryId(), /* slotCount= */ 0);
+    world.runFor(Duration.ofMillis(10));
+    world.await(commitInTwoPhases(/* timeMillis= */ 1));
+    long timestamp = world.await(index.takeTimestamp());
+    // The second batch then waits for its timestamp, so it has not locked the shard yet.
+    cluster.getGroups().get(0).setAppendDelay(ROUND_TRIPS);
+    group.setAppendDelay(Duration.ZERO);
+    world.await(writes.get(0));
+    world.runFor(Duration.ofMillis(10));
+
+    assertThat(readSlot(timestamp).getEntry()).isEqualTo(createEntry(1));
+  }
+
   @Test
   void prepareWaitsForAnOverlappingBatch() {
     group.setAppendDelay(ROUND_TRIPS.multipliedBy(2));
